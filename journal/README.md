@@ -72,7 +72,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 
 | Part | The current design | Superseded |
 |---|---|---|
-| Backup | [Backup and restore](backup.md), [who deletes](pruning.md), [gaps](gaps.md), [keeping logs for the backup](keeping-logs-for-the-backup.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md) | [Timelines](timelines.md) (who expires them) |
+| Backup | [Backup and restore](backup.md), [who deletes](pruning.md), [gaps](gaps.md), [partial moments](partial-moments.md), [keeping logs for the backup](keeping-logs-for-the-backup.md), [calls in doubt](calls-in-doubt.md), [the store's library](object-store.md) | [Timelines](timelines.md) (who expires them) |
 | Restore and files | [Salvage](salvage.md), [keys of two worlds](keys-of-two-worlds.md), [moving a world](moving-a-world.md), [resuming a load](resuming-loads.md), [spreadsheets](spreadsheets.md), [commands that destroy](commands-that-destroy.md) | |
 | Looking at a world | [SQL](sql.md), [reading the log](log-from-a-backup.md), [a warehouse through publishes](a-warehouse-through-publishes.md), [the console](console.md), [functions' counts](top.md) | |
 

@@ -98,7 +98,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [anvil-3](bugs/anvil-3-publish-loses-ondisconnect.md) | A publish that has lost `onDisconnect` is accepted, and those who leave never get the hook | partly fixed |
 | [desk-2](bugs/desk-2-corrected-move-sees-players-off-early.md) | A paused publish in a move runs `onDisconnect` while tables are missing | fixed |
 | [desk-3](bugs/desk-3-follower-skips-a-new-table.md) | A following feed skipped all changes to a table that was made anew | fixed |
-| [k-backup-stalls](bugs/k-backup-stalls.md) | One zone without a writer stops the moments of the whole backup | open |
+| [k-backup-stalls](bugs/k-backup-stalls.md) | One zone without a writer stops the moments of the whole backup | fixed |
 | [k-dead-letters](bugs/k-dead-letters-failed-request-leaves-no-dead-letter.md) | Beyond 4 MiB of dead letters, a failed request that nobody awaits leaves none | partly fixed |
 | [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | partly fixed |
 | [quorum-2](bugs/quorum-2-stop-waiting-gives-up-a-running-node.md) | `stop-waiting` gave up a node that ran and answered, and calls were then lost | fixed |
@@ -319,9 +319,9 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [frames-1](bugs/frames-1-nearest-k-keeps-a-stale-rim.md) | A nearest K shows the wrong row, or stops its gateway, once a neighbour has come and gone | fixed |
 | [frames-2](bugs/frames-2-nearest-k-counts-rows-in-rooms.md) | A nearest K around a point far west of the world counts the rows that go into rooms | fixed |
 | [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | open |
-| [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | open |
-| [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | open |
-| [k-sql-messages](bugs/k-sql-messages.md) | `zonedb sql` leaves out what is in a message, and does not say that any is under way | open |
+| [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | partly fixed |
+| [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | partly fixed |
+| [k-sql-messages](bugs/k-sql-messages.md) | `zonedb sql` leaves out what is in a message, and does not say that any is under way | fixed |
 | [panel-1](bugs/panel-1-new-writer-forgets-a-failing-tick.md) | The console forgets a failing tick when its zone changes writer | fixed |
 | [panel-2](bugs/panel-2-reads-begin-at-a-hung-node.md) | Beside a hung node, the console showed no rows and called working zones dead | fixed |
 | [reed-1](bugs/reed-1-failed-rust-subscription-reads-as-empty.md) | The Rust client gives a failed subscription as a whole, empty result | fixed |
@@ -352,8 +352,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [loom-1](bugs/loom-1-former-name-of-a-handler.md) | A renamed handler's timers run another handler, or die in a rollback | partly fixed |
 | [loom-2](bugs/loom-2-publish-loses-onconnect.md) | A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row | partly fixed |
 | [loom-3](bugs/loom-3-move-pays-a-renamed-tick-twice.md) | A move pays a renamed daily tick twice | fixed |
-| [loom-7](bugs/loom-7-export-of-0-5-forgets-start-hooks.md) | A move from an export of release 0.5 runs a removed start hook again | partly fixed |
-| [loom-8](bugs/loom-8-move-forgets-a-migration.md) | A move forgets a migration that its game leaves out, and it then runs on every row | partly fixed |
+| [loom-7](bugs/loom-7-export-of-0-5-forgets-start-hooks.md) | A move from an export of release 0.5 runs a removed start hook again | fixed |
+| [loom-8](bugs/loom-8-move-forgets-a-migration.md) | A move forgets a migration that its game leaves out, and it then runs on every row | fixed |
 | [loom-9](bugs/loom-9-renamed-function-whose-name-is-reused.md) | A renamed migration, start hook or tick runs again if another takes its name | partly fixed |
 | [x-rim-beside-a-narrowed-mirror](bugs/x-rim-beside-a-narrowed-mirror.md) | The check of rims fails in one seed, just after a mirror has been narrowed | fixed |
 
@@ -779,7 +779,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [laps-5](bugs/laps-5-restarts-expire-a-quiet-token.md) | A failover and a later rolling restart expire a token that has missed only closings | partly fixed |
 | [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | partly fixed |
 | [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | fixed |
-| [shift-5](bugs/shift-5-empty-cells-take-a-new-default.md) | The rest of an interrupted CSV load takes a new default for its empty cells | a slip in the changelog |
+| [shift-5](bugs/shift-5-empty-cells-take-a-new-default.md) | The rest of an interrupted CSV load takes a new default for its empty cells | fixed |
 | [shift-3](bugs/shift-3-status-forgets-a-dead-agent.md) | The status forgets a dead agent when nodes restart, and called a healthy standby dead | partly fixed |
 | [shift-2](bugs/shift-2-upgrade-fails-a-published-migration.md) | The upgrade made a migration of release 0.3 fail | fixed |
 | [moved-2](bugs/moved-2-stop-waiting-hears-another-cluster.md) | `stop-waiting` took another cluster's node for the lost one | fixed |
@@ -1147,7 +1147,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md) | Some simulated worlds stay stopped | fixed |
 | [queries-3001](bugs/queries-3001-needless-reset-after-an-outage.md) | A needless snapshot after an outage longer than the retention | open |
 | [backup-2990](bugs/backup-2990-stop-waiting-forks-the-history.md) | `stop-waiting` can make a backup count as forked, although the named nodes have come back | partly fixed |
-| [x-agent-stays-with-an-old-clock](bugs/x-agent-stays-with-an-old-clock.md) | The backup stands still while its agent reaches a node that has an earlier logical clock | open |
+| [x-agent-stays-with-an-old-clock](bugs/x-agent-stays-with-an-old-clock.md) | The backup stands still while its agent reaches a node that has an earlier logical clock | fixed |
 | [access-3000](bugs/access-3000-first-slices-exhaust-a-gateway.md) | The first slices of many snapshots use up a gateway's memory | fixed |
 | [leads-22](bugs/leads-22-large-jwt-cannot-call-over-http.md) | A large JWT cannot make a call over HTTP | fixed |
 | [manual-39](bugs/manual-39-load-cannot-be-finished-after-a-migration.md) | A load cannot be finished after a migration of its table | partly fixed |

@@ -79,8 +79,6 @@ Each leaves the caller the same input as a harmless power cut, and none loses a 
 
 ### Not done
 
-A backup agent that still reaches a node with the old clock [stays on the old timeline](bugs/x-agent-stays-with-an-old-clock.md), and stores nothing, until that node hears the others or stops.
-
 The caller is the directory's writer, and with three replicas the directory cannot start after a power cut that destroys one of its machines. Five replicas would heal that, but a group's size is fixed at its founding, since memberships change only by swaps.
 A world that was founded on five machines could then never be drained to four, and grown or upgraded worlds would gain nothing. It needs steps that add and remove a voter, in the membership model first.
 A caller outside the directory would avoid that, but would have no current map, and could not record the timeline before the clock runs, which backups rely on.

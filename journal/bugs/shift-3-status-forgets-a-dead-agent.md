@@ -14,14 +14,17 @@ Each node keeps its list of agents in memory, by their locations as they were ty
 
 An agent reports its location's canonical name.
 
+Agents of different locations also leave notes in the directory's record of commands. One that starts says so, if another location has ever been recorded. One that sees a later command from elsewhere says that it continues, at most once an hour. A node that has the directory names each location with such a note from the last day, unless it has heard that agent since it started. The status prefers such a node's report.
+The receipts alone would not do: they have only a checksum of the location, and do not tell a location that was replaced from one that runs beside another.
+
 ## What is left
 
-A node that restarts forgets the list, and the status shows one node's. Agents on two machines that write to local folders with one path count as one. Keeping the list in the directory has not been tried.
+Agents on two machines that write to local folders with one path count as one. The host's name would not help, since a standby on a shared file system would then be named as dead.
 
 ## Test
 
-`backup::operating::the_status_names_a_location_whose_agent_has_died_beside_another` spells one location with a slash at its end. `testing/known-bugs/shift/3_silent_agent_is_forgotten.py` is expected to fail.
+`backup::operating::the_status_names_a_location_whose_agent_has_died_beside_another` spells one location with a slash at its end, and restarts the node.
 
 ## Cost
 
-The status shows a folder by its absolute path.
+The status shows a folder by its absolute path. With several locations, each agent takes 24 a day of the 4,096 commands that the directory keeps. With one it takes none, and reads the commands again whenever the map has changed, once a second at most.

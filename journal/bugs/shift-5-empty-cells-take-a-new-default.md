@@ -1,6 +1,6 @@
 # shift-5: The rest of an interrupted CSV load takes a new default for its empty cells
 
-**Status:** a slip in the changelog
+**Status:** fixed
 
 ## How it showed
 
@@ -12,12 +12,14 @@ That sentence was wider than [its fix](x-empty-cells-change-meaning-within-a-loa
 
 ## Fix
 
-Only the changelog's sentence is corrected. Refusing the job would keep the same file from finishing a load after a harmless publish.
+At first only the changelog's sentence was corrected, because refusing any job that a publish had touched would have kept the same file from finishing after a harmless one.
+A job now records each default that some of its rows have. If rows are missing and such a default has changed, it is refused and names the column, unless the operator gives `--new-defaults`. A changed default that no row takes refuses nothing, and nor does a new column's.
+Giving the missing rows the earlier default would have needed its value, and a job's records hold only hashes.
 
 ## Test
 
-None, since the engine is unchanged. `backup::files::a_sheet_whose_empty_cells_have_got_another_meaning_counts_as_other_rows` covers empty strings.
+`an_interrupted_load_takes_a_new_default_only_if_the_operator_says_so`, in `crates/zonedb/tests/cluster/backup/reloading.rs`.
 
 ## Cost
 
-None.
+A record of 16 bytes for each such column of a named job.

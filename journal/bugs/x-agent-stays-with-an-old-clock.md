@@ -1,6 +1,6 @@
 # x-agent-stays-with-an-old-clock: The backup stands still while its agent reaches a node that has an earlier logical clock
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,9 +13,13 @@ The agent ends its timeline only after a survey in which no node names that time
 
 ## Fix
 
-There is none yet. To stop or reconnect the node that is cut off ends the wait.
-A greater id proves nothing, since a copy draws one too. By reasoning, the agent may leave its timeline once that confirms no shard, and a later one confirms the writers of all. The next agent must then choose by the same rule.
+The agent also leaves its timeline once that confirms no shard, and a later one confirms the writers of all. The next agent takes the latest timeline that it meets, which is that one.
+A greater id alone proves nothing, since a copy draws one too, so a part of a copy is not followed, nor a whole one while the world still writes any shard.
 
 ## Test
 
-`an_agent_follows_the_world_although_it_reaches_a_node_with_the_old_clock`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.
+`an_agent_follows_the_world_although_it_reaches_a_node_with_the_old_clock`, which was expected to fail until now, and `an_agent_whose_world_has_no_writer_does_not_follow_a_part_of_a_copy`, in `crates/backup/tests/moments/outages.rs`.
+
+## Cost
+
+None. The agent still waits if the new timeline has a stopped shard too.

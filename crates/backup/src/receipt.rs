@@ -1,7 +1,7 @@
 //! What a world remembers of its backups, so that a store which has lost everything does not pass for a new one.
 
 use std::time::Duration;
-use zonedb_format::command::Command;
+use zonedb_format::command::{AgentNote, Command};
 use zonedb_model::{TimelineId, Timestamp};
 
 /// Says that a location has held a moment of a timeline. The directory keeps it in its record of commands.
@@ -44,6 +44,13 @@ impl Receipt {
             })
         };
         commands.iter().filter(|it| Self::is_one(it)).filter_map(read).collect()
+    }
+
+    /// Whether the agent of another location than this has recorded the command.
+    pub fn is_from_elsewhere(command: &Command, location: &str) -> bool {
+        let is_own = command.details.starts_with(&prefix(location))
+            || AgentNote::of(command).is_some_and(|note| note.is_for(location));
+        Self::is_one(command) && !is_own
     }
 
     /// Whether an agent has recorded this, and not an operator.

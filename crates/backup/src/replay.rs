@@ -240,7 +240,36 @@ impl Replay {
     /// was not met in the world either, because a shard had lost transactions. It is passed over, and false is returned.
     /// So is one on a lost transaction whose position or number a later one has taken.
     pub fn settle(&mut self, point: &Point) -> Attempt<bool> {
-        let (lost, mut is_consistent) = (self.reach(point)?, true);
+        let lost = self.reach(point)?;
+        self.meet_dependencies(&lost)
+    }
+
+    /// Adds to a consistent cut every batch that ended before its last transaction ran, so that it has no call without those
+    /// that had been answered by then. The shards were surveyed at different times, and such calls need not depend on each other.
+    ///
+    /// Returns whether the cut is still consistent. It may not be if a node's logical clock was behind by more than a survey takes.
+    pub fn level(&mut self) -> Attempt<bool> {
+        loop {
+            let (last, mut has_moved) = (self.shards.iter().map(Shard::stamp).max(), false);
+            // Format 1 has no limits.
+            for index in 0..self.shards.len().min(self.limits.len()) {
+                while self.queues[index]
+                    .front()
+                    .is_some_and(|(_, it)| Some(it.stamp) < last && !self.is_late(index, it))
+                {
+                    self.step(index)?;
+                    has_moved = true;
+                }
+            }
+            if !has_moved || !self.meet_dependencies(&[])? {
+                return Ok(!has_moved);
+            }
+        }
+    }
+
+    /// Rolls shards forward until none lacks what another depends on, except what is `lost`. Returns whether all was met.
+    fn meet_dependencies(&mut self, lost: &[Wanted]) -> Attempt<bool> {
+        let mut is_consistent = true;
         // Each pass looks again at the shards that the one before has moved.
         let mut moved = vec![true; self.shards.len()];
         while moved.contains(&true) {

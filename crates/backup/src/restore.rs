@@ -229,14 +229,24 @@ impl Backup<'_> {
     ) -> Attempt<(Restored, bool)> {
         let (world, mut failure) = (segment.catalog.world, None);
         for base in point.bases.iter().filter(|base| base.first_segment >= self.first) {
-            let replayed = self.replay(world.grid, base, number, |replay, _| {
-                (replay.recent_from, replay.stopped) = (recent_from, stopped.to_vec());
-                replay.advance(point)
+            let settle = || {
+                let mut replay = self.replay(world.grid, base, number, |replay, _| {
+                    (replay.recent_from, replay.stopped) = (recent_from, stopped.to_vec());
+                    replay.advance(point)
+                })?;
+                replay.limits.clone_from(&segment.limits);
+                replay.settle(point).map(|is_consistent| (replay, is_consistent))
+            };
+            let replayed = settle().and_then(|(mut replay, is_consistent)| {
+                if !is_consistent || replay.level()? {
+                    return Ok((replay, is_consistent));
+                }
+                // A replay cannot go back.
+                drop(replay);
+                settle()
             });
             match replayed {
-                Ok(mut replay) => {
-                    replay.limits = segment.limits;
-                    let is_consistent = replay.settle(point)?;
+                Ok((mut replay, is_consistent)) => {
                     zonedb_shard::send_again(&mut replay.shards, replay.taken_by_stopped);
                     let (game_version, game) = self.game_for(point, &replay.shards)?;
                     let mut warnings = match failure {

@@ -1,6 +1,7 @@
 //! The record of what operators have done to a cluster, which the directory keeps.
 
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use zonedb_model::{HistoryId, Timestamp};
 
 /// One publish, or one other command that changed the cluster.
@@ -41,5 +42,45 @@ impl Command {
     pub fn restored_from(commands: &[Self]) -> Option<HistoryId> {
         let details = commands.iter().find(|it| it.name == "restore")?.details.strip_prefix("cluster ")?;
         details.split(' ').next()?.parse().ok().map(HistoryId)
+    }
+}
+
+/// A [`Command::BACKUP`] by which the agents of several locations meet, so that one is missed even after all nodes restart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct AgentNote<'a> {
+    pub location: &'a str,
+    /// While it runs, a node hears from it within this time.
+    pub heard_within: Duration,
+    /// It has gone on after another location's agent spoke, so that one has not replaced it. Otherwise it has just started.
+    pub is_beside_another: bool,
+}
+
+impl<'a> AgentNote<'a> {
+    /// Agents that run beside each other say so again at this interval.
+    pub const RENEWED_EVERY: Duration = Duration::from_secs(3600);
+    /// A longer location is cut, so that it fits a command.
+    const LOCATION_BYTES_MAX: usize = 400;
+
+    pub fn command(&self) -> Command {
+        let verb = if self.is_beside_another { "continues" } else { "starts" };
+        let (millis, location) = (self.heard_within.as_millis(), Self::cut(self.location));
+        Command::new(0, Command::BACKUP, &format!("agent {verb} within {millis} ms for {location}"))
+    }
+
+    /// The note that a command is, if it is one.
+    pub fn of(command: &'a Command) -> Option<Self> {
+        let details = command.details.strip_prefix("agent ").filter(|_| command.name == Command::BACKUP)?;
+        let (verb, rest) = details.split_once(" within ")?;
+        let (millis, location) = rest.split_once(" ms for ")?;
+        let heard_within = Duration::from_millis(millis.parse().ok()?);
+        Some(Self { location, heard_within, is_beside_another: verb == "continues" })
+    }
+
+    pub fn is_for(&self, location: &str) -> bool {
+        Self::cut(self.location) == Self::cut(location)
+    }
+
+    fn cut(location: &str) -> &str {
+        &location[..location.floor_char_boundary(Self::LOCATION_BYTES_MAX)]
     }
 }

@@ -359,6 +359,11 @@ impl RowMessage {
         self.handler.strip_prefix(Self::EVENT_PREFIX)
     }
 
+    /// Whether the game's logic has yet to run for it.
+    pub fn awaits_logic(&self) -> bool {
+        self.leg.runs_logic() && self.event().is_none()
+    }
+
     /// The row that it is on its way to.
     pub fn addressee(&self) -> RowId {
         if self.is_returning() { self.from } else { self.to }

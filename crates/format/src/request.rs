@@ -344,6 +344,23 @@ pub enum AroundLoad {
     /// [`AroundLoad::Make`], but no precision rounds the positions of the rows in `exact`, which an exported world had as
     /// they are. It takes cluster version 4.
     MakeExact { load: Load, after: Option<Position>, carried: Carried, exact: Vec<RowId> },
+    /// The outcome's bytes are a list of the first [`HeldMessage`]s. It takes cluster version 4.
+    ListMessages,
+}
+
+/// A message, request or reply for which the game's logic has yet to run, as a shard that has it lists it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldMessage {
+    pub id: crate::log::RowMessageId,
+    pub handler: String,
+    /// The destination and number of its envelope, if it is in the outbox. It may have been taken there already.
+    pub envelope: Option<(ShardId, zonedb_model::Seq)>,
+}
+
+impl HeldMessage {
+    pub fn of(message: &crate::log::RowMessage, envelope: Option<(ShardId, zonedb_model::Seq)>) -> Self {
+        Self { id: message.id, handler: message.handler.clone(), envelope }
+    }
 }
 
 /// What the rows of one part of a load had in the world that they were exported from. It commits with them.

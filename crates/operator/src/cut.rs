@@ -4,6 +4,7 @@
 //! writer commits an empty transaction, and the latest of their stamps is the cut. Stamps rise along every dependency, so
 //! the transactions up to one stamp are consistent. All shards close their time at that stamp, and are followed up to it.
 
+use crate::cut_messages::{MessagesUnderWay, dealt_with, was_under_way};
 use crate::{Error, Operator, PATIENCE, Result, Tail, TailFrom, Tailed};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use zonedb_format::FeedFilter;
 use zonedb_format::feed::Outline;
 use zonedb_format::log::{Change, Transit, Txn};
 use zonedb_format::map::Map;
-use zonedb_format::request::{Ask, Outcome};
+use zonedb_format::request::{Ask, HeldMessage, Outcome};
 use zonedb_model::{Cells, FastMap, Position, Row, RowId, Seq, ShardId, Stamp, TableId};
 
 /// A shard whose writer does not answer for this long counts as stopped. A failover takes far less.
@@ -27,6 +28,8 @@ pub struct Cut {
     pub rows: Vec<Row>,
     /// No later game has written any of them.
     pub game_version: u64,
+    /// What these carry is in no row.
+    pub messages: MessagesUnderWay,
 }
 
 impl Operator {
@@ -52,12 +55,30 @@ impl Operator {
             let unsettled = BTreeSet::from_iter(unsettled.map(|(shard, _)| *shard));
             if unsettled.is_empty() {
                 let game_version = reading.tail.game_version();
-                return Ok(Cut { rows: rows_of(reading.copies, tables), game_version });
+                let messages = self.messages_at(&mut reading, stamp).await?;
+                return Ok(Cut { rows: rows_of(reading.copies, tables), game_version, messages });
             }
             if began.elapsed() > PATIENCE {
                 return Err(held_up(map, &unsettled, "a change in several steps has not ended in"));
             }
         }
+    }
+
+    /// The messages that were under way at the cut which has been read up to `stamp`.
+    async fn messages_at(&self, reading: &mut Reading<'_>, stamp: Stamp) -> Result<MessagesUnderWay> {
+        let (map, shards, mut seen) = (reading.map, reading.shards, Vec::new());
+        let is_incomplete = !self.list_messages(map, shards, &mut seen).await;
+        // One shard may have taken a message after its own answer, and before the sender's.
+        let heads = self.ask_writers(map, shards, Ask::Head).await?;
+        reading.follow(Some(stamp), |shard, copy| copy.heard().0 >= heads[&shard]).await?;
+        for (shard, copy) in &mut reading.copies {
+            seen.extend(copy.messages.drain(..).map(|(_, message)| (*shard, message)));
+        }
+        let copies = &reading.copies;
+        let received = |to, from| copies.get(&to)?.received.get(&from).copied();
+        seen.retain(|it| was_under_way(it, |shard| Some(copies.get(&shard)?.position), received));
+        let handlers = seen.into_iter().map(|(_, message)| (message.id, message.handler)).collect();
+        Ok(MessagesUnderWay { handlers, is_incomplete })
     }
 
     /// Returns the position with which each has answered.
@@ -156,6 +177,12 @@ impl Reading<'_> {
                         for txn in batch.txns() {
                             copy.queue.push_back(txn.map_err(|_| garbled(shard))?);
                         }
+                        if through < Some(batch.stamp) {
+                            for (position, story) in (batch.first.0..).map(Position).zip(batch.stories()) {
+                                let message = dealt_with(&story.map_err(|_| garbled(shard))?);
+                                copy.messages.extend(message.map(|it| (position, it)));
+                            }
+                        }
                         copy.advance(through)?;
                         shard
                     }
@@ -189,6 +216,8 @@ struct ShardCopy {
     received: FastMap<ShardId, Seq>,
     /// The transactions after `position`, which may be beyond the cut.
     queue: VecDeque<Txn>,
+    /// The messages that they have dealt with, each after its transaction's position.
+    messages: VecDeque<(Position, HeldMessage)>,
 }
 
 impl ShardCopy {
@@ -202,6 +231,7 @@ impl ShardCopy {
             departed: outline.transits,
             received: outline.received.into_iter().collect(),
             queue: VecDeque::new(),
+            messages: VecDeque::new(),
         }
     }
 
@@ -222,6 +252,7 @@ impl ShardCopy {
             }
             txn.changes.into_iter().try_for_each(|change| self.apply(change))?;
         }
+        self.messages.drain(..self.messages.partition_point(|(position, _)| *position <= self.position));
         Ok(())
     }
 

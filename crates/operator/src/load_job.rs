@@ -5,6 +5,7 @@
 use crate::job_cuts::Cuts;
 use crate::keys::IncomingKeys;
 use crate::load::{Brought, Cutter, Purpose, too_many_rows};
+use crate::load_contents::Contents;
 use crate::load_rooms::NamedRooms;
 use crate::{Error, JobFile, Operator, Result};
 use ring::digest::{self, SHA256};
@@ -65,6 +66,11 @@ pub struct CheckedLoad {
     file: Option<[HeldJob; 2]>,
     /// A publish has changed the rows' encoding since the job began, so only `file` shows that they are the same.
     is_known_by_file: bool,
+    /// The columns whose defaults have changed since the job began, if rows that took them may be missing.
+    pub changed_defaults: Vec<String>,
+    /// The records of its rows without keys, and those of the defaults that its rows have.
+    keyless: Vec<HeldJob>,
+    defaults: Vec<HeldJob>,
     spool: Spool,
     keys: IncomingKeys,
     rooms: NamedRooms,
@@ -108,8 +114,9 @@ impl Operator {
         let map = self.latest_map().await?;
         let id = name.map_or_else(|| Load::job_of(zonedb_net::random()), job_id);
         let (mut online, mut turns) = (FastSet::default(), FastMap::default());
-        let mut exact = FastSet::default();
+        let (mut exact, mut contents) = (FastSet::default(), Contents::default());
         let rows = rows.inspect(|(_, row)| {
+            row.iter().for_each(|it| contents.add(&map.game.schema, &it.row));
             if let Ok(FileRow { row, source: Some(_), .. }) = row
                 && map.game.schema.precision_mm(row.table).is_some()
             {
@@ -130,6 +137,7 @@ impl Operator {
         let held = HeldJob { id, digest: first_word(&spool.hash.clone().finish()) };
         let job = name.map(|name| (name.to_owned(), held));
         let records = name.zip(file).map(|(name, file)| spool.records_of(name, file, &map));
+        let defaults = Vec::from_iter(name.into_iter().flat_map(|name| contents.default_records(name)));
         let mut load = CheckedLoad {
             count,
             missing: 0,
@@ -141,6 +149,9 @@ impl Operator {
             job,
             file: records,
             is_known_by_file: false,
+            changed_defaults: Vec::new(),
+            keyless: contents.records(file),
+            defaults: defaults.iter().map(|(record, _)| *record).collect(),
             spool,
             keys,
             rooms,
@@ -172,7 +183,22 @@ impl Operator {
                 load.missing
             )));
         }
+        for (record, column) in defaults.into_iter().filter(|_| load.is_known_by_file && load.missing > 0) {
+            if self.held_digest(&load.map, record).await?.is_some_and(|held| held != record.digest) {
+                load.changed_defaults.push(column.clone());
+            }
+        }
         Ok(load)
+    }
+
+    /// Whether a job of another name has begun with the same rows without keys, here or before a move.
+    pub async fn repeats_a_job(&self, load: &CheckedLoad) -> Result<bool> {
+        for record in &load.keyless {
+            if self.held_digest(&load.map, *record).await?.is_some() {
+                return Ok(!self.has_begun(load.job.as_ref().map(|(name, _)| name.as_str())).await?);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the world holds a job with this name. Its zone then refuses at least one of two digests.
@@ -195,6 +221,9 @@ impl Operator {
                 if let Some((name, _)) = load.job.as_ref().filter(|_| load.file.is_some()) {
                     self.hold_cuts(&load.map, name, &load.spool.cuts).await?;
                 }
+                let records = load.keyless.iter().chain(&load.defaults).filter(|_| load.job.is_some());
+                let steps = records.map(|it| (picked_zone(&load.map, it), AroundLoad::HoldJob(*it)));
+                self.ask_all(Vec::from_iter(steps).into_iter()).await?;
                 // The file comes last, so that it stands for a job that every zone holds.
                 for record in load.file.into_iter().flatten().rev() {
                     self.ask_picked(load, AroundLoad::HoldJob(record)).await?;
@@ -392,6 +421,6 @@ fn no_spool(error: io::Error) -> Error {
     ))
 }
 
-fn first_word(hash: &digest::Digest) -> u64 {
+pub(crate) fn first_word(hash: &digest::Digest) -> u64 {
     u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a SHA-256 has 32 bytes"))
 }

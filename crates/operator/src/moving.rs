@@ -20,7 +20,7 @@ fn record_of_source(cluster: &HistoryId) -> HeldJob {
 
 /// A zone holds this if a world that this one has taken over had the job `id`. That job's own records depend on the grid,
 /// and its name must stay free for the files of the move.
-fn record_of_former_job(id: u64) -> HeldJob {
+pub(crate) fn record_of_former_job(id: u64) -> HeldJob {
     HeldJob { id: record_id("", format!("job {id} before a move")), digest: id }
 }
 

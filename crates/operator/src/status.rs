@@ -169,12 +169,14 @@ impl Status {
         })
     }
 
-    /// The latest that any node has heard of the backup.
+    /// The latest that any node has heard of the backup. Among those that have heard lately, one with the directory knows most.
     pub fn backup(&self) -> Option<&BackupReport> {
-        self.reports
-            .values()
-            .filter_map(|report| report.backup.as_deref())
-            .min_by_key(|report| report.silence)
+        let heard = self.reports.values().filter_map(|node| Some((node, node.backup.as_deref()?)));
+        let best = heard.min_by_key(|(node, report)| {
+            let lacks_directory = node.replicas.iter().all(|it| it.group != Group::Directory);
+            (report.silence > report.status.age_limit / 4 || lacks_directory, report.silence)
+        });
+        best.map(|(_, report)| report)
     }
 
     /// Says whom the world waits for, if every node that answers has started since the logical clock last ran.

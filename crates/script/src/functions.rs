@@ -59,7 +59,7 @@ pub(crate) fn reused_aliases(old: &Schema, new: &Declared) -> Vec<(String, Strin
 /// A function that would run afresh, although it may be an earlier one under another name.
 pub(crate) struct Lookalike {
     pub added: Function,
-    /// The earlier one's name.
+    /// The earlier one's name. It is the same if that ran before a move, on rows that were never loaded.
     pub former: String,
 }
 
@@ -82,7 +82,12 @@ pub(crate) fn lookalikes(old: &Game, new: &Game) -> Vec<Lookalike> {
             before.iter().chain(&history.retired).filter(|it| it.code.is_some() && it.code == added.code);
         let replaced = same_text.filter(|it| !after.contains(it));
         let removed = before.iter().filter(|it| !it.is_among(&after));
-        let former = replaced.chain(removed).find(|it| it.kind == added.kind && it.name != added.name)?;
+        // Only a move retires a migration that its table has not had. Until that ends, the table's own rows may yet come.
+        let is_unloaded = matches!(added.kind, FunctionKind::Migration(_))
+            && added.is_among(&history.retired)
+            && crate::phase_of(old) != zonedb_model::Phase::Moving;
+        let renamed = replaced.chain(removed).find(|it| it.kind == added.kind && it.name != added.name);
+        let former = renamed.or(is_unloaded.then_some(added))?;
         Some(Lookalike { added: added.clone(), former: former.name.clone() })
     };
     after.iter().filter(runs_afresh).filter_map(lookalike).collect()

@@ -103,6 +103,12 @@ fn check_lookalikes(lookalikes: &[Lookalike], ticks: &[String], migrations: &[St
         let (name, Wording { noun, risk, flag }) = (&added.name, wording(added.kind));
         let named = if matches!(added.kind, FunctionKind::Migration(_)) { migrations } else { ticks };
         (!named.contains(name)).then(|| {
+            if former == name {
+                return format!(
+                    "the {noun} `{name}` ran before this world was moved, and {risk}: leave it out. If the rows that \
+                     have been made here need it, publish with {flag} {name}"
+                );
+            }
             format!(
                 "the {noun} `{former}` is gone and `{name}` is new. If that is a rename, {risk}: keep the name. If it is \
                  meant to run now, publish with {flag} {name}"

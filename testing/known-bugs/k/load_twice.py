@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""The same rows, loaded under another file name, are created again if they have no keys.
+"""The same rows, loaded twice from standard input, are created again if they have no keys.
 
---control: the second file has the first one's name.
+--control: both loads have one name.
 """
+
+import subprocess
 
 from launcher import Stage, judge, require
 from studio import CONTROL, HEAD, small_world
@@ -14,9 +16,9 @@ ROW = '{"table": "rock", "row": {"at": {"x": 5, "y": 5}}}\n'
 def check():
     with Stage() as stage:
         world = small_world(stage, GAME)
-        for name in "rocks.jsonl", "rocks.jsonl" if CONTROL else "rocks (1).jsonl":
-            stage.write(name, ROW)
-            world.tool("load", name)
+        for _ in range(2):
+            command = [world.binary, "load", "-", *(["--job", "rocks"] if CONTROL else [])]
+            subprocess.run(command, input=ROW, text=True, env=world.environment("admin-token"), check=False)
         count = len(world.rows("rock"))
         require(count, "nothing was loaded")
         return count == 1, f"the world has {count} rocks"

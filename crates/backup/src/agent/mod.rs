@@ -606,7 +606,7 @@ impl Agent {
             known: self.catalog.tips.iter().zip(&self.sources).map(known).collect(),
             answers: BTreeMap::new(),
             has_news: false,
-            has_met_other_timeline: false,
+            strangers: BTreeMap::new(),
             first,
         });
     }
@@ -624,7 +624,7 @@ impl Agent {
             return;
         }
         let survey = self.survey.take().expect("it was there just now");
-        if survey.has_met_other_timeline && survey.answers.values().all(|it| it.timeline.is_none()) {
+        if survey.has_left(self.trunk, &findings) {
             rare!("backup: the agent met a new timeline");
             return self.ending = Some(Ending::NewTimeline);
         }

@@ -30,7 +30,8 @@ pub struct OpenSurvey {
     pub answers: BTreeMap<NodeId, Survey>,
     /// An answer has come since the answers were last looked at.
     pub has_news: bool,
-    pub has_met_other_timeline: bool,
+    /// The answers of the nodes that are in other timelines.
+    pub strangers: BTreeMap<TimelineId, BTreeMap<NodeId, Survey>>,
     /// What the first survey found, if this is the second.
     pub first: Option<Confirmed>,
 }
@@ -53,9 +54,24 @@ pub struct Finding {
 impl OpenSurvey {
     /// A node that is not in this timeline counts as knowing nothing. It may be of a copy of the world.
     pub fn take(&mut self, node: NodeId, answer: Survey, timeline: TimelineId) {
-        self.has_met_other_timeline |= answer.timeline.is_some_and(|it| it != timeline);
-        self.answers.insert(node, if answer.timeline == Some(timeline) { answer } else { Survey::default() });
+        self.answers.insert(node, Survey::default());
+        match answer.timeline {
+            Some(its) if its == timeline => _ = self.answers.insert(node, answer),
+            Some(other) => _ = self.strangers.entry(other).or_default().insert(node, answer),
+            None => {}
+        }
         self.has_news = true;
+    }
+
+    /// Whether the world has gone on in another timeline than this, of which the survey has these findings.
+    ///
+    /// A node that was cut off while the rest restarted still names it. The next agent takes up the latest timeline that it
+    /// meets. That may be a copy's, so it must be a whole world, and this one must be writing nothing.
+    pub fn has_left(&self, timeline: TimelineId, own: &[Finding]) -> bool {
+        let Some((latest, answers)) = self.strangers.last_key_value() else { return false };
+        let is_whole = || findings(answers, own.len()).iter().all(|it| it.is_confirmed);
+        self.answers.values().all(|it| it.timeline.is_none())
+            || *latest > timeline && own.iter().all(|it| !it.is_confirmed) && is_whole()
     }
 
     /// The greatest value that any answer has.

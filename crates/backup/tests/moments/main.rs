@@ -939,3 +939,23 @@ fn no_restore_ends_the_wait_for_issuers() {
         assert_eq!(rig.map.issuers, Awaited);
     }
 }
+
+/// Bug k-cut-order. Zone 0 has answered a survey when a client makes a row there, and then one in zone 1, which answers later.
+#[test]
+fn no_moment_has_a_later_transaction_without_an_earlier_one_of_another_zone() {
+    let mut rig = Rig::new();
+    let mut rows = Vec::new();
+    for n in 0..110 {
+        rig.early_answer = Some(rig.survey().replicas.remove(0));
+        for zone in [0, 1] {
+            rows.push(key_at(zone, n));
+            rig.plant(key_at(zone, n), zone);
+        }
+        rig.step();
+    }
+    rig.run(3);
+    for time in rig.verify().unwrap().moments {
+        let found = keys(&rig.restore(Target::At(time)).unwrap());
+        assert!(rows[..found.len()].iter().all(|key| found.contains(key)), "at {time:?}");
+    }
+}

@@ -1,7 +1,9 @@
-//! Bug backup-240: the moments during which a shard had no writer.
+//! The backup while a shard has no writer, or a node is cut off.
 
 use super::*;
+use zonedb_format::backup::Survey;
 use zonedb_format::backup::objects::Limit;
+use zonedb_model::NodeId;
 
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
 /// seconds is restored with that row, and whether a gap is reported.
@@ -151,5 +153,45 @@ fn what_other_zones_have_seen_of_a_stopped_one_is_restored_or_is_mended_on_reque
         let restored = check(&rig);
         assert_eq!((keys(&restored), restored.warnings), (rows.to_vec(), vec![]));
         assert!(restored.shards.iter().all(|shard| shard.image().rows().count() == 2));
+    }
+}
+
+/// The nodes begin a new timeline without one, which runs on with this answer, and which the agent still reaches.
+fn takes_up_a_timeline_beside(stray: impl Fn(Survey) -> Survey) -> bool {
+    let (mut rig, ..) = crate::timelines::live();
+    let member = rig.map.nodes.values().next().unwrap().clone();
+    rig.map.nodes.insert(NodeId(9), member);
+    rig.stray = Some((NodeId(9), stray(Survey { replicas: Vec::new(), ..rig.survey() })));
+    rig.restart(0);
+    rig.run(3);
+    rig.begin_timeline();
+    rig.run(60);
+    rig.agent.ending() == Some(&Ending::NewTimeline)
+}
+
+/// The bug x-agent-stays-with-an-old-clock.
+#[test]
+fn an_agent_follows_the_world_although_it_reaches_a_node_with_the_old_clock() {
+    assert!(takes_up_a_timeline_beside(|survey| Survey { timeline: None, ..survey }), "the scene is wrong");
+    assert!(takes_up_a_timeline_beside(|survey| survey), "it stays on the old timeline");
+}
+
+/// A node of a later timeline answers at one of the world's addresses, with writers for so many shards.
+#[test]
+fn an_agent_whose_world_has_no_writer_does_not_follow_a_part_of_a_copy() {
+    for (shards, follows) in [(1, false), (2, true)] {
+        let (mut rig, ..) = crate::timelines::live();
+        let member = rig.map.nodes.values().next().unwrap().clone();
+        rig.map.nodes.insert(NodeId(9), member);
+        rig.restart(0);
+        let mut copy = Survey { timeline: Some(TimelineId(1 << 60)), ..rig.survey() };
+        copy.replicas.truncate(shards);
+        copy.replicas.iter_mut().for_each(|it| it.quorums = vec![vec![NodeId(9)]]);
+        (rig.stray, rig.without_writer) = (Some((NodeId(9), copy)), Some(ShardId(0)));
+        rig.run(5);
+        assert_eq!(rig.agent.ending(), None, "its own world still writes a shard");
+        rig.without_writers = true;
+        rig.run(5);
+        assert_eq!(rig.agent.ending().is_some(), follows);
     }
 }

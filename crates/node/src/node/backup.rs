@@ -13,12 +13,13 @@ use crate::context::NodeContext;
 use crate::machine::Machine;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use zonedb_format::backup::{
     BackupOrder, BackupReport, BackupResponse, BackupStatus, LogEnds, LogPage, SnapshotPage, Survey,
 };
-use zonedb_format::command::Command;
+use zonedb_format::command::{AgentNote, Command};
 use zonedb_format::map::{Delta, Edit};
 use zonedb_format::memory::Memory;
 use zonedb_format::operator::Response;
@@ -60,6 +61,8 @@ impl Heard {
 pub struct Backup {
     /// One for each location, the latest first.
     heard: Vec<Heard>,
+    /// When it first heard any agent.
+    first_heard: Option<Moment>,
     /// Whether the directory has an agent's receipt, so that there is a backup although no agent may have spoken since this
     /// node started. The value is `None` until the node has learnt which.
     has_receipt: Option<bool>,
@@ -123,6 +126,7 @@ impl Backup {
         let is_beside_another =
             index.is_some_and(|index| self.heard.remove(index).is_beside_another || index > 0);
         self.heard.insert(0, Heard { at, status, is_beside_another });
+        self.first_heard.get_or_insert(at);
         self.heard.truncate(LOCATIONS_MAX);
     }
 }
@@ -136,14 +140,33 @@ impl Node {
     /// What this node last heard of the backup, if an agent has spoken to it since it started.
     pub fn backup_report(&self) -> Option<BackupReport> {
         let (Heard { at, status, .. }, others) = self.backup.heard.split_first()?;
-        let missed = others.iter().filter(|it| it.is_beside_another).filter_map(|it| {
+        // The directory remembers which agents ran beside another before this node started.
+        let is_recent = |it: &&Command| self.context.wall - it.time < MISSED_FOR + AgentNote::RENEWED_EVERY;
+        let notes = self.replicas.commands().iter().rev().take_while(is_recent).filter_map(AgentNote::of);
+        let notes = Vec::from_iter(notes.filter(|note| note.is_beside_another));
+        let is_beside_another =
+            |it: &&Heard| it.is_beside_another || notes.iter().any(|note| note.is_for(&it.status.location));
+        let is_unheard = |note: &&AgentNote| {
+            self.backup.first_heard.is_some_and(|first| self.context.now - first > note.heard_within)
+                && self.backup.heard.iter().all(|it| !note.is_for(&it.status.location))
+        };
+        let unheard = BTreeSet::from_iter(notes.iter().filter(is_unheard).map(|note| note.location));
+        let unheard = unheard
+            .iter()
+            .map(|it| format!("the agent for {it} has not been heard from since a node's restart"));
+        let missed = others.iter().filter(is_beside_another).filter_map(|it| {
             let (silence, location) = (self.context.now - it.at, &it.status.location);
             (it.status.age_limit..MISSED_FOR).contains(&silence).then(|| {
                 format!("the agent for {location} has not been heard from for {} s", silence.as_secs())
             })
         });
-        let trouble =
-            status.trouble.clone().into_iter().chain(missed).reduce(|all, one| format!("{all}; {one}"));
+        let trouble = status
+            .trouble
+            .clone()
+            .into_iter()
+            .chain(missed)
+            .chain(unheard)
+            .reduce(|all, one| format!("{all}; {one}"));
         let silence = self.context.now - *at;
         let status = BackupStatus { age: status.age.saturating_add(silence), trouble, ..status.clone() };
         Some(BackupReport { status, silence })

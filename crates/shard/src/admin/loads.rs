@@ -6,6 +6,7 @@ use super::{jobs, uploads};
 use crate::limits::{HANDLER_NAME_BYTES, SHORTEST_DELAY, TIMER_SPANS_MAX, TIMERS_PER_ROW, shorten};
 use crate::outputs::Held;
 use crate::presence::leases;
+use crate::restore::holdings::held_messages;
 use crate::txn::draft::Draft;
 use crate::txn::effects::Scene;
 use crate::txn::plan::Plan;
@@ -93,6 +94,7 @@ pub fn around_load(mut tx: Transaction, schema: &Schema, step: &AroundLoad) -> H
             let is_missing = |room: &RowId| !tx.state.rows.contains_key(room);
             Ok(Value::List(rooms.iter().copied().filter(is_missing).map(Value::Row).collect()))
         }
+        AroundLoad::ListMessages => Ok(Value::Bytes(codec::encode(&held_messages(tx.state)))),
         AroundLoad::CheckJob(job) => {
             Ok(Value::Bool(system_state.jobs.get(&job.id).is_none_or(|it| *it == job.digest)))
         }

@@ -2,20 +2,24 @@
 
 use crate::restore::in_transit::under_way;
 use crate::shard::Shard;
+use crate::state::State;
 use crate::timers::gaps;
 use crate::writer::idle_runs::fired_through;
 use crate::writer::last_turns::{NO_TURN, own_turn, period_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::log::{DeadLetter, RowMessage};
-use zonedb_format::request::{HeldJob, Load};
-use zonedb_format::shard::mail::{Content, DeferredTask};
+use zonedb_format::request::{HeldJob, HeldMessage, Load};
+use zonedb_format::shard::mail::{Content, DeferredTask, Envelope};
 use zonedb_format::shard::order::OrderEntry;
 use zonedb_format::shard::row_metadata::RowMetadata;
 use zonedb_format::shard::timers::{Timer, insert_timer};
 use zonedb_model::schema::Schema;
 use zonedb_model::ticks::{Schedule, TickDef};
 use zonedb_model::{FastMap, FastSet, RowId, Seq, Timestamp};
+
+/// A shard lists this many of its messages at most, which bounds the size of its answer.
+const MESSAGES_LISTED: usize = 256;
 
 /// The players who have had their connect hook, and are owed their disconnect hook.
 pub fn online_at_cut(shards: &[Shard]) -> FastSet<RowId> {
@@ -48,23 +52,40 @@ pub fn timers_at_cut(shards: &[Shard]) -> FastMap<RowId, Vec<Timer>> {
 
 /// The messages, requests and replies for which the game's logic has yet to run, wherever they are.
 pub fn messages_at_cut(shards: &[Shard]) -> impl Iterator<Item = &RowMessage> {
-    let sent = under_way(shards).filter_map(|envelope| match &*envelope.content {
+    let kept = shards.iter().map(Shard::state).flat_map(|state| {
+        let entries = state.system_state.orders.values().flat_map(|order| order.values());
+        let early = entries.filter_map(|entry| match entry {
+            OrderEntry::Early(row_message) => Some(&**row_message),
+            _ => None,
+        });
+        waiting_messages(state).chain(early)
+    });
+    under_way(shards).filter_map(message_in).chain(kept).filter(|it| it.awaits_logic())
+}
+
+/// The first such messages that one shard has. It leaves out those that wait for an earlier ordered one, since to find them
+/// would take a look at every row that has an order.
+pub(crate) fn held_messages(state: &State) -> Vec<HeldMessage> {
+    let envelopes = state.system_state.outbox.values().flat_map(|queue| queue.after(Seq(0)));
+    let sent = envelopes.filter_map(|it| Some((message_in(it)?, Some((it.to, it.seq)))));
+    let all = waiting_messages(state).map(|it| (it, None)).chain(sent).filter(|(it, _)| it.awaits_logic());
+    all.take(MESSAGES_LISTED).map(|(it, envelope)| HeldMessage::of(it, envelope)).collect()
+}
+
+fn message_in(envelope: &Envelope) -> Option<&RowMessage> {
+    match &*envelope.content {
         Content::RowMessage(row_message) | Content::DeadLetter(row_message, _) => Some(row_message),
         _ => None,
+    }
+}
+
+fn waiting_messages(State { system_state: state, .. }: &State) -> impl Iterator<Item = &RowMessage> {
+    let deferred = state.deferred_tasks.after(Seq(0)).filter_map(|task| match &**task {
+        DeferredTask::RowMessage(row_message) => Some(row_message),
+        _ => None,
     });
-    let kept = shards.iter().map(|shard| &shard.state().system_state).flat_map(|state| {
-        let deferred = state.deferred_tasks.after(Seq(0)).filter_map(|task| match &**task {
-            DeferredTask::RowMessage(row_message) => Some(row_message),
-            _ => None,
-        });
-        let early = state.orders.values().flat_map(|order| order.values()).filter_map(|entry| match entry {
-            OrderEntry::Early(row_message) => Some(row_message),
-            _ => None,
-        });
-        let waiting = state.parked.row_messages.values().flatten().chain(state.delayed.row_messages());
-        deferred.chain(waiting.chain(early).map(|row_message| &**row_message))
-    });
-    sent.chain(kept).filter(|it| it.leg.runs_logic() && it.event().is_none())
+    let waiting = state.parked.row_messages.values().flatten().chain(state.delayed.row_messages());
+    waiting.map(|row_message| &**row_message).chain(deferred)
 }
 
 /// The start of the latest period in which any zone is known to have run this tick.

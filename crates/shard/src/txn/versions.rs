@@ -68,6 +68,7 @@ pub fn needs_game(ask: &Ask) -> bool {
         Ask::Locate(_)
             | Ask::Head(_)
             | Ask::Close(..)
+            | Ask::AroundLoad(zonedb_format::request::AroundLoad::ListMessages)
             | Ask::Registry(_)
             | Ask::SearchArchives(_)
             | Ask::Await { .. }

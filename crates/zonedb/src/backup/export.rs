@@ -4,7 +4,7 @@
 
 use super::driver::{Driver, NO_TIMELINE, SURVEY_WITHIN};
 use super::export_folder::ExportFolder;
-use super::export_holdings::Holdings;
+use super::export_holdings::{Holdings, warn_of_messages};
 use super::{Input, blocking, store};
 use crate::operate::claims::{CLAIMS_FILE, Claims};
 use crate::operate::load::KEYS_FILE;
@@ -155,6 +155,9 @@ fn export(store: &dyn Store, args: &Args, closed_by: Option<u64>) -> Result<Vec<
     let parent = backup.commands().map(|commands| Command::restored_from(&commands));
     let family = parent.map_or(Family::Unknown, |parent| Family::new(restored.world.history, parent));
     let count = write_tables(&restored, &holdings, family, args)?;
+    if args.rows_only {
+        warn_of_messages(zonedb_shard::messages_at_cut(&restored.shards).map(|it| &it.handler));
+    }
     if !holdings.obstacles.is_empty() {
         eprintln!("warning: these tables lack some of the world's work.{}", list(&holdings.obstacles));
     }

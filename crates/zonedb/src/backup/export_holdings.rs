@@ -109,6 +109,16 @@ impl Holdings {
     }
 }
 
+/// Says that rows lack what these messages carry, which are given by their handlers, unless there are none.
+pub fn warn_of_messages<'a>(handlers: impl Iterator<Item = &'a String>) {
+    if let Some(messages) = tally(handlers) {
+        eprintln!(
+            "warning: messages or replies were under way at this moment, and what they carry is in no row: at least {}",
+            zonedb_server::printing::one_line(&messages)
+        );
+    }
+}
+
 /// Says how often each name comes, unless none does.
 fn tally<'a>(names: impl Iterator<Item = &'a String>) -> Option<String> {
     let mut counts = BTreeMap::<_, usize>::new();

@@ -3,7 +3,7 @@
 mod driver;
 pub mod export;
 pub(crate) mod export_folder;
-mod export_holdings;
+pub(crate) mod export_holdings;
 mod prune;
 pub mod restore;
 mod run;

@@ -129,6 +129,11 @@ async fn keep_going(
     let (news, maps) = watch::channel(None);
     follower.spawn(follow_nodes(operator.clone(), news));
     let place = store::canonical_name(&args.to);
+    follower.spawn(witness::meet_other_agents(
+        operator.clone(),
+        (place.clone(), settings.gap_min()),
+        maps.clone(),
+    ));
     loop {
         let map = match while_waiting(monitor, "looking for the cluster", operator.map()).await {
             Ok(map) => map,

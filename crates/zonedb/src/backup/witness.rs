@@ -5,9 +5,11 @@ use anyhow::Context;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
 use zonedb_backup::{Location, Loss, Receipt, Store};
+use zonedb_format::command::AgentNote;
+use zonedb_format::map::Map;
 use zonedb_model::TimelineId;
 use zonedb_operator::Operator;
 
@@ -73,6 +75,36 @@ pub async fn keep_receipts(
         let compared =
             compare().await.inspect_err(|error| tracing::debug!("cannot compare receipts: {error}"));
         pause = if compared.is_ok() { longest } else { longest.min(longer(pause)) };
+    }
+}
+
+/// Tells the directory when this agent runs beside another location's, so that nodes which restart know to miss it.
+/// Each answers the other's last command, at most once an hour. With one location it records nothing.
+pub async fn meet_other_agents(
+    operator: Operator,
+    (location, heard_within): (String, Duration),
+    mut maps: watch::Receiver<Option<Arc<Map>>>,
+) {
+    // The map versions of the last look, and of the last command from elsewhere that has been answered.
+    let (mut looked, mut answered, mut renewed) = (0, None, None::<Instant>);
+    while maps.changed().await.is_ok() {
+        let version = maps.borrow().as_ref().map_or(0, |map| map.version);
+        if version == looked || renewed.is_some_and(|at| at.elapsed() < AgentNote::RENEWED_EVERY) {
+            continue;
+        }
+        let Ok(commands) = operator.commands().await else { continue };
+        let latest = commands.iter().rfind(|it| Receipt::is_from_elsewhere(it, &location));
+        let latest = latest.map_or(0, |it| it.map_version);
+        if latest > answered.unwrap_or(0) {
+            // What was there at the first look may be from an agent that this one replaces.
+            let is_beside_another = answered.is_some();
+            let command = AgentNote { location: &location, heard_within, is_beside_another }.command();
+            if operator.record(&command.name, &command.details).await.is_err() {
+                continue;
+            }
+            renewed = is_beside_another.then(Instant::now);
+        }
+        (looked, answered) = (version, Some(latest));
     }
 }
 

@@ -7,7 +7,6 @@ use super::lags::{Lag, periods_by_zone};
 use super::spent::{self, SPENT_FILE, Spent};
 use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use super::timers::{self, ExportedTimer, Time};
-use crate::backup::export_folder;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::Value as Json;
@@ -25,6 +24,7 @@ use zonedb_operator::{Error, FileRow, JobFile, Operator, ParsedRow};
 use zonedb_protocol::json;
 use zonedb_script::Handlers;
 use zonedb_server::access::Access;
+use zonedb_server::clock::Clock;
 
 const FORMAT: &str = r#"Each line is one row. These two are for Driftmere:
   {"table": "player", "row": {"id": 7, "at": {"x": 10, "y": 20.5}, "gold": 100}}
@@ -35,12 +35,14 @@ The files that `zonedb export` writes can be loaded in any order, and their rows
 migration, so it refuses an exported row that has had other migrations than its table. If the rows have or name the keys
 of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
 A line's `timers` are set along with its row, which needs a key. Those that are overdue fire at once, unless the game
-is paused. Each is like {"handler": "end", "due": "2027-01-05T09:30:00Z", "args": {}}, with `interval_micros` if it repeats.
+is paused. If the line is of this world's own past, an overdue timer that does not repeat needs --fire-overdue.
+Each is like {"handler": "end", "due": "2027-01-05T09:30:00Z", "args": {}}, with `interval_micros` if it repeats.
 To move a whole world, publish its game with --for-load, so that nothing runs before all is there. Then first load
 claims.ndjson itself with --accounts keep, which makes all its accounts known.
 Every row is checked before the first is made, and is kept in TMPDIR meanwhile. If any is refused, none is made.
 If a load is interrupted, run the same command again: it makes just the rows that are missing, and none once the job
-has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job."#;
+has finished. To load the same rows a second time, or other rows from a file of the same name, give another --job.
+Without that flag, a file is refused if a job of another name has had the same rows without keys."#;
 
 /// In an export's folder: all the keys that its world has generated.
 pub const KEYS_FILE: &str = "keys.ndjson";
@@ -66,7 +68,13 @@ pub struct Args {
     /// Take the rows of players who were online, although the game has no onDisconnect for them.
     #[arg(long)]
     ignore_online: bool,
-    /// In a move: take an export that has no spent.ndjson, as one by release 0.5.
+    /// Set the overdue timers of lines from this world's own past, although they may have fired here since the export.
+    #[arg(long)]
+    fire_overdue: bool,
+    /// Finish a job although a default has changed since it began. Its missing rows take the new one.
+    #[arg(long)]
+    new_defaults: bool,
+    /// In a move: take exported lines that have no spent.ndjson beside them, as those of release 0.5.
     #[arg(long)]
     ignore_spent: bool,
     /// Make no rows, but claim keys: each line is the `sub` of a player whose rows have come without a claim.
@@ -174,11 +182,14 @@ pub async fn run(mut args: Args) -> Result<()> {
                 &mut notes,
             )),
         };
-    let mut without_hook = 0;
+    let (mut without_hook, mut overdue, now) = (0, 0, Clock::start().wall());
     let rows = rows.map(|(line, mut row)| {
         spinner.inc(1);
-        if let Ok(FileRow { row, source: Some(source), .. }) = &mut row {
+        if let Ok(FileRow { row, source: Some(source), timers, .. }) = &mut row {
             sources.insert(source.cluster);
+            if phase != Phase::Moving && source.cluster.is_related_to(map.world.history) {
+                overdue += timers.iter().filter(|it| it.repeat_micros.is_none() && it.due <= now).count();
+            }
             // This world has had its own hooks for the players of its own past.
             source.online &= !source.cluster.is_related_to(map.world.history);
             without_hook +=
@@ -203,6 +214,26 @@ pub async fn run(mut args: Args) -> Result<()> {
                  them another name with --job"
             );
         }
+        ensure!(
+            args.job.is_some() || job.is_none() || !operator.repeats_a_job(&load).await.context(UNCHANGED)?,
+            "{UNCHANGED}: a job of another name has had these very rows, and those without keys would be made a second \
+             time. To finish that job, give its name with --job: `zonedb commands` lists the files of earlier loads. To load \
+             the rows again, give a new name with --job"
+        );
+        ensure!(
+            args.new_defaults || load.changed_defaults.is_empty(),
+            "{UNCHANGED}: the default of `{}` has changed since this job began, so its {} missing rows could get another \
+             value than the others got. Publish the earlier default until the job has finished, or give --new-defaults",
+            load.changed_defaults.join("`, `"),
+            load.missing
+        );
+        ensure!(
+            args.fire_overdue
+                || overdue == 0
+                || operator.has_begun(job.as_deref()).await.context(UNCHANGED)?,
+            "{UNCHANGED}: {overdue} timers of these lines have come due since the export, and may have fired in this world \
+             already. Delete those that have from the lines. To have the others fire, give --fire-overdue"
+        );
         ensure!(
             !is_incomplete || phase != Phase::Moving,
             "{UNCHANGED}: these lines are marked `incomplete`, because their world had work that no file carries. Export it \
@@ -237,15 +268,15 @@ pub async fn run(mut args: Args) -> Result<()> {
         }
         let is_beside_export = is_export && file_name.is_some() && phase == Phase::Moving;
         // A move that has begun without the list may be finished without it.
-        let is_beside = |name| args.file.with_file_name(name).exists();
         ensure!(
-            !(is_beside_export && is_beside(export_folder::RECORD))
-                || is_beside(SPENT_FILE)
+            !(is_export && phase == Phase::Moving)
+                || is_beside_export && args.file.with_file_name(SPENT_FILE).exists()
                 || args.ignore_spent
                 || operator.has_taken_over(&sources).await.context(UNCHANGED)?,
-            "{UNCHANGED}: this export has no {SPENT_FILE}, so the exported world's start hooks, migrations and \
-             loads could run again here. Export that world with this release's command, which reads release 0.5's clusters \
-             and backups too. To do without that list, give --ignore-spent"
+            "{UNCHANGED}: these lines have no {SPENT_FILE} beside them, so the exported world's start hooks, migrations \
+             and loads could run again here. Load the file in its export's folder. If that has no such list, export that \
+             world with this release's command, which reads release 0.5's clusters and backups too. \
+             To do without that list, give --ignore-spent"
         );
         let minted = if is_beside_export {
             lines_beside(&args.file, KEYS_FILE).context(UNCHANGED)?

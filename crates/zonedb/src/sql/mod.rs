@@ -4,6 +4,7 @@ mod database;
 mod file;
 mod output;
 
+use crate::backup::export_holdings::warn_of_messages;
 use crate::backup::{Input, export, stored_world};
 use crate::operate::{reach, unless_reader_left};
 use anyhow::{Context, Result, bail, ensure};
@@ -22,6 +23,9 @@ use zonedb_model::{Grid, Row, TableId};
 const SAME_GAME_WITHIN: Duration = Duration::from_secs(60);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+const UNLISTED: &str = "a shard has not listed the messages that wait in it, and what those carry is in no row. It is \
+    overloaded, or the upgrade to release 0.6 has not been finalized";
+
 const FORMAT: &str = "\
 The statement is one query in SQLite's dialect, and can only read. For example:
   zonedb sql \"select guild, sum(gold) from hero group by guild\"
@@ -31,7 +35,7 @@ Keys, integers and booleans are INTEGER, floats are REAL, strings and plain enum
 column is JSON text as in `zonedb export`, so a position has `at ->> 'x'` and an owner has `at ->> 'table'` and
 `at ->> 'key'`.
 All tables are of one moment, with every call that was answered before the command began. Rows are read as migrated.
-A value that is in a message between two rows at that moment is in neither.";
+A value that is in a message between two rows at that moment is in neither, and a warning counts such messages.";
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -103,6 +107,12 @@ impl Job<'_> {
             };
             let cut = operator.cut(&map, &tables, on_rows).await.context("nothing was read")?;
             if cut.game_version <= map.game_version {
+                self.progress.suspend(|| {
+                    warn_of_messages(cut.messages.handlers.values());
+                    if cut.messages.is_incomplete {
+                        eprintln!("warning: {UNLISTED}");
+                    }
+                });
                 return self.fill(&map.game, map.world.grid, &tables, cut.rows);
             }
             // A later game may give the cells and the statement's names other meanings.
@@ -116,6 +126,7 @@ impl Job<'_> {
         let world = stored_world(location, self.args.input.when.clone()).await?;
         self.progress.suspend(|| {
             world.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+            warn_of_messages(zonedb_shard::messages_at_cut(&world.shards).map(|it| &it.handler));
             eprintln!("As of {}.", show_time(world.time));
         });
         let tables = self.tables_wanted(&world.game.schema)?;

@@ -158,7 +158,8 @@ pub fn write_rows(
 
 /// Loads them as a job of their own.
 async fn load_rows(cluster: &Cluster, rows: impl IntoIterator<Item = (&'static str, Json)>) {
-    load(cluster, &[&write_rows(cluster, &zonedb_net::random().to_string(), rows)]).await;
+    let job = zonedb_net::random().to_string();
+    load(cluster, &[&write_rows(cluster, &job, rows), "--job", &job]).await;
 }
 
 pub fn tree(id: Option<u64>) -> (&'static str, Json) {

@@ -109,7 +109,7 @@ async fn a_world_with_a_past_and_a_start_hook_moves_unchanged_to_a_larger_grid()
         Cluster::start_out_of_turn(Shape { grid: Grid { columns: 3, ..old.shape.grid }, ..bare() }).await;
     stdout(publish(&new, &last, &["--for-load"]).await);
     for file in ["chest.jsonl", "weed.jsonl"] {
-        stdout(give(&new, &["load", file], exported(&old, file).await).await);
+        stdout(give(&new, &["load", file, "--ignore-spent"], exported(&old, file).await).await);
     }
     assert_eq!(rows(&new, "weed").await, rows(&old, "weed").await);
     stdout(publish(&new, &last, &[]).await);
@@ -185,7 +185,7 @@ async fn a_moved_world_sees_off_the_players_who_were_online_once_it_is_published
         (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
     for (world, flags) in [(&moved, &["--for-load"][..]), (&live, &[])] {
         stdout(publish(world, game, flags).await);
-        stdout(give(world, &["load", "player.jsonl"], &players).await);
+        stdout(give(world, &["load", "player.jsonl", "--ignore-spent"], &players).await);
     }
     moved.nodes[0].terminate().await;
     moved.nodes[0].start();
@@ -219,7 +219,7 @@ async fn a_moved_world_sees_off_a_player_who_is_loaded_after_its_publish() {
     let (early, late) = players.split_once('\n').unwrap();
 
     stdout(publish(&moved, game, &["--for-load"]).await);
-    stdout(give(&moved, &["load", "early.jsonl"], early).await);
+    stdout(give(&moved, &["load", "early.jsonl", "--ignore-spent"], early).await);
     stdout(publish(&moved, game, &[]).await);
     assert!(stderr_of_failure(give(&moved, &["load", "late.jsonl"], late).await).contains("--pause"));
     stdout(moved.cli(&["load", "early.jsonl"]).await);
@@ -261,7 +261,7 @@ async fn an_earlier_releases_export_of_a_copy_is_never_joined_with_the_worlds_ow
     let ours = json!({ "table": "tree", "row": { "at": at } });
     stdout(give(&cluster, &["load", "a"], &ours).await);
     stdout(give(&cluster, &["load", "b"], theirs(first, inherited)).await);
-    stdout(give(&cluster, &["load", "c"], &ours).await);
+    stdout(give(&cluster, &["load", "c", "--job", "c"], &ours).await);
     assert!(rows(&cluster, "tree").await.iter().all(|it| it["id"] != next.0));
     stdout(give(&cluster, &["load", "d"], theirs(Key(1), next)).await);
 }

@@ -203,7 +203,7 @@ async fn inherited_keys_pass_between_the_worlds_of_a_family_and_are_refused_from
     // Bug backups-1. Each world goes on in its own range after a load, also of a line without its source.
     for (round, keeps_source) in [("a", true), ("b", false), ("c", true)] {
         for world in [&old, &new] {
-            load(world, &[&write_rows(world, round, [tree(None)])]).await;
+            load(world, &[&write_rows(world, round, [tree(None)]), "--job", round]).await;
         }
         let all = export(&new, "tree.jsonl").await;
         let mut line: serde_json::Value =

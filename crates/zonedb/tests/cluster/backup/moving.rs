@@ -519,3 +519,25 @@ async fn a_move_knows_a_tick_by_its_text_and_needs_the_list_of_what_is_spent() {
     stdout(load(&new, "kept/hero.jsonl").await);
     assert!(stderr_of_failure(publish(&new, &game("salary"), &[]).await).contains("`pay` is gone"));
 }
+
+/// Bugs loom-7 and loom-8. The heroes' file is first tried outside its folder, and the offers are never loaded.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_forgets_no_migration_for_a_file_that_is_left_out_or_taken_elsewhere() {
+    let plain = "export const hero = table({ id: t.key() }), offer = table({ id: t.key(), n: t.u32() });";
+    let game = format!("{plain} export const toCopper = migrate(offer, (old) => ({{ n: old.n * 100 }}));");
+    let offer = json!({ "table": "offer", "row": { "id": 1, "n": 5 } });
+    let _turn = take_turn().await;
+    let (old, new) = two_worlds(plain).await;
+    stdout(publish(&old, &game, &[]).await);
+    let hero = json!({ "table": "hero", "row": { "id": 1 } });
+    stdout(give(&old, &["load", "a.jsonl"], format!("{hero}\n{offer}")).await);
+    let heroes = exported(&old, "hero.jsonl").await;
+    assert!(stderr_of_failure(give(&new, &["load", "hero.jsonl"], heroes).await).contains("--ignore-spent"));
+    take(&new, "load", &old, "hero.jsonl").await;
+    stdout(publish(&new, plain, &[]).await);
+    stdout(give(&new, &["load", "b.jsonl"], offer).await);
+    assert!(stderr_of_failure(publish(&new, &game, &[]).await).contains("ran before this world was moved"));
+    assert_eq!(rows(&new, "offer").await[0]["n"], 5);
+    stdout(publish(&new, &game, &["--new-migrations", "toCopper"]).await);
+    assert_eq!(rows(&new, "offer").await[0]["n"], 500);
+}

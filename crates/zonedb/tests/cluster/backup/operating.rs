@@ -10,6 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 use zonedb_backup::show_time;
+use zonedb_format::command::{AgentNote, Command};
 use zonedb_model::{Key, ShardId, Value};
 
 async fn status_text(cluster: &Cluster) -> String {
@@ -496,26 +497,36 @@ async fn an_agent_starts_over_after_every_node_that_it_first_met_has_been_replac
 /// Bug crew-4.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_status_names_a_location_whose_agent_has_died_beside_another() {
-    let cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
+    let mut cluster = Cluster::start(Shape { nodes: 1, replicas: 1, gateways: 0, ..Shape::default() }).await;
     let stores = [Store::in_folder(), Store::in_folder()];
     let mut agents = stores.each_ref().map(|store| store.agent(&cluster));
     // Bug shift-3. Another spelling is the same location.
     agents[0].set("--to", format!("{}/", stores[0].location));
     agents.iter_mut().for_each(Process::start);
-    let until_status = async |text: &str, is_there: bool| {
-        eventually(text, async || (status_text(&cluster).await.contains(text) == is_there).then_some(()))
-            .await
+    let until_status = async |cluster: &Cluster, text: &str, is_there: bool| {
+        eventually(text, async || (status_text(cluster).await.contains(text) == is_there).then_some(())).await
     };
     for (speaking, paused) in [(0, 1), (1, 0), (0, 1)] {
         agents[paused].pause();
-        until_status(&format!("in {}", stores[speaking].location), true).await;
+        until_status(&cluster, &format!("in {}", stores[speaking].location), true).await;
         agents[paused].resume();
     }
     let missed = format!("the agent for {} has not been heard from", stores[0].location);
+    let is_noted = |it: &Command| {
+        AgentNote::of(it).is_some_and(|it| it.is_beside_another && it.is_for(&stores[0].location))
+    };
+    eventually("the agent's note", async || {
+        cluster.operator.commands().await.ok()?.into_iter().find(is_noted)
+    })
+    .await;
     agents[0].kill();
-    until_status(&missed, true).await;
+    until_status(&cluster, &missed, true).await;
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    cluster.wait_ready().await;
+    until_status(&cluster, &missed, true).await;
     agents[0].start();
-    until_status(&missed, false).await;
+    until_status(&cluster, &missed, false).await;
 }
 
 /// Bug promises-470.

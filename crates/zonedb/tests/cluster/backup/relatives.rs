@@ -109,7 +109,7 @@ async fn a_staging_row_may_name_a_key_that_the_live_world_has_minted_since_the_c
     let plain = r#"{ "table": "deed", "row": {} }"#;
     stdout(give(&live, &["load", "first"], plain).await);
     let mut staging = copy_of(&live).await;
-    stdout(give(&live, &["load", "second"], plain).await);
+    stdout(give(&live, &["load", "second", "--job", "second"], plain).await);
     call(&mut staging, "own").await;
     stdout(
         give(&live, &["load", "staged"], exported(&staging, "deed.jsonl").await.lines().next().unwrap())
@@ -157,6 +157,6 @@ async fn a_stranger_with_the_first_game_refuses_a_later_meaning() {
         let file = exported(&old, command[1]).await;
         assert!(stderr_of_failure(give(&new, &command, &file).await).contains("gold#2"));
         stdout(new.cli(&[&command[..], &["--ignore-migrations", "gold#2"]].concat()).await);
-        stdout(give(&moved, &command, &file).await);
+        stdout(moved.cli(&[command[0], old.folder().join("out").join(command[1]).to_str().unwrap()]).await);
     }
 }

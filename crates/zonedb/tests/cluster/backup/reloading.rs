@@ -1,0 +1,97 @@
+//! Loads that would repeat what the world has had, or end otherwise than they began.
+
+use super::files::{bare, call, exported, give, publish};
+use super::games::rows;
+use super::{stderr_of_failure, stdout};
+use crate::harness::{Cluster, eventually, take_turn};
+use serde_json::json;
+use zonedb_model::Phase;
+use zonedb_operator::JobFile;
+
+/// Bug k-load-twice.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_without_keys_are_made_again_only_under_a_name_that_the_operator_gives() {
+    let game = |more: &str| format!("export const rock = table({{ id: t.key(), n: t.u32(){more} }});");
+    let rocks =
+        |all: [u32; 2]| all.map(|n| json!({ "table": "rock", "row": { "n": n } }).to_string()).join("\n");
+    let refuses = async |world: &Cluster, all| {
+        let refusal = stderr_of_failure(give(world, &["load", "rocks (1).jsonl"], rocks(all)).await);
+        assert!(refusal.contains("a job of another name"), "{refusal}");
+    };
+    let _turn = take_turn().await;
+    let (old, new) = (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    stdout(publish(&old, &game(""), &[]).await);
+    stdout(give(&old, &["load", "rocks.jsonl"], rocks([1, 2])).await);
+    assert_eq!(stdout(old.cli(&["load", "rocks.jsonl"]).await), "Loaded 0 rows.\n");
+    refuses(&old, [1, 2]).await;
+    refuses(&old, [2, 1]).await;
+    let later = game(", m: t.u32().default(1)");
+    stdout(publish(&old, &later, &[]).await);
+    stdout(publish(&old, &later.replace("(1)", "(2)"), &[]).await);
+    refuses(&old, [1, 2]).await;
+    stdout(give(&old, &["load", "other.jsonl"], rocks([1, 3])).await);
+    stdout(old.cli(&["load", "rocks.jsonl", "--job", "again"]).await);
+    assert_eq!(rows(&old, "rock").await.len(), 6);
+
+    exported(&old, "rock.jsonl").await;
+    stdout(publish(&new, &later, &["--for-load"]).await);
+    stdout(new.cli(&["load", old.folder().join("out/rock.jsonl").to_str().unwrap()]).await);
+    stdout(publish(&new, &later, &[]).await);
+    refuses(&new, [1, 2]).await;
+}
+
+/// Bug k-load-twice. The line is exported in a pause, and its timer fires after that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_of_the_worlds_own_past_does_not_fire_its_timer_again_unasked() {
+    let game = "export const lot = table({ id: t.key() }), sale = table({ id: t.key() });
+        export const end = handler({}, (ctx) => { ctx.insert(sale, {}); ctx.delete(lot, ctx.key); });
+        export const offer = call(lot, {}, (ctx) => { ctx.insert(lot, { id: ctx.key }); ctx.setTimer(lot, ctx.key, end, 1); });";
+    let mut cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, game, &["--pause"]).await);
+    call(&mut cluster, "offer").await;
+    exported(&cluster, "lot.jsonl").await;
+    stdout(publish(&cluster, game, &[]).await);
+    let sales = async |count| (rows(&cluster, "sale").await.len() == count).then_some(());
+    eventually("the sale", async || sales(1).await).await;
+    // A later export would take the file's place.
+    std::fs::copy(cluster.folder().join("out/lot.jsonl"), cluster.folder().join("lot.jsonl")).unwrap();
+    assert!(stderr_of_failure(cluster.cli(&["load", "lot.jsonl"]).await).contains("may have fired"));
+    stdout(cluster.cli(&["load", "lot.jsonl", "--fire-overdue"]).await);
+    eventually("the second sale", async || sales(2).await).await;
+}
+
+/// Bug shift-5. Each job is stopped before its first row.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_interrupted_load_takes_a_new_default_only_if_the_operator_says_so() {
+    let game = |unused: u32, left_out: &str| {
+        format!(
+            "export const inn = table({{ id: t.key(), beds: t.u32().default({unused}), stars: t.u32(){left_out} }});"
+        )
+    };
+    let cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, &game(1, ".default(2)"), &[]).await);
+    let schema = &cluster.operator.latest_map().await.unwrap().game.schema;
+    for (id, job) in [(1, "first"), (2, "second")] {
+        let (row, file) = (json!({ "id": id, "beds": 9 }), JobFile::new("UTF-8", Vec::new()));
+        let text = json!({ "table": "inn", "row": row }).to_string();
+        std::fs::write(
+            cluster.folder().join(job),
+            std::io::read_to_string(file.reader(text.as_bytes())).unwrap(),
+        )
+        .unwrap();
+        let row = zonedb_protocol::json::new_row(schema, "inn", row.as_object().unwrap().clone());
+        let rows = [(1, row.map(Into::into))].into_iter();
+        let load =
+            cluster.operator.check_load_of(Some(job), Some(&file), Phase::Playing, rows).await.unwrap();
+        cluster.operator.begin_load(&load).await.unwrap();
+    }
+    stdout(publish(&cluster, &game(7, ".default(2)"), &[]).await);
+    stdout(cluster.cli(&["load", "first"]).await);
+    stdout(publish(&cluster, &game(7, ".default(3)"), &[]).await);
+    assert_eq!(stdout(cluster.cli(&["load", "first"]).await), "Loaded 0 rows.\n");
+    assert!(
+        stderr_of_failure(cluster.cli(&["load", "second"]).await).contains("the default of `inn.stars` has")
+    );
+    stdout(cluster.cli(&["load", "second", "--new-defaults"]).await);
+    assert_eq!(Vec::from_iter(rows(&cluster, "inn").await.iter().map(|it| it["stars"].clone())), [2, 3]);
+}
