@@ -13,7 +13,7 @@ A moment needs every shard's writer. While [one shard had none](bugs/k-backup-st
 | Take the greatest consistent cut within the stored logs | Not built. Dependencies spread from the stopped zone to its neighbours and on, so in a busy world that cut is about the last moment |
 | Store the newest moment in doubt as an object of its own | Chosen |
 
-Nothing was measured, since the choice is about what can be restored.
+The choice is about what can be restored, so no speed was measured.
 
 ## The design
 
@@ -23,3 +23,14 @@ The cut is found as for any moment, but may use all that is stored of the stoppe
 
 If the other shards have seen transactions that the backup lacks, no consistent cut has their play. Mending by default would break B1, and falling back to the last moment would lose that play in silence, so the restore refuses and names both ways.
 `--mend` first gives back to their senders the envelopes that the stopped shard took in its missing transactions, since the senders' logs still have them. Without that step a row that had just entered the zone would be lost. It then reconciles as after lost history. What the stopped shard had sent may be sent again.
+
+## On real processes
+
+In a world of six zones, 120 heroes each sent a coin five times a second, and changed zones every 4 s. Two zones lost their writers for 14 s. Each case ran once.
+
+| Replicas | The restore | Of 12,000 coins |
+|---|---|---|
+| Three, of which two were killed 50 ms apart | Was consistent | 9,997 were in rows and 2,003 in messages. All 120 heroes were there |
+| One | Was refused, and then mended | 12,069 were there, since the stopped zones sent their last coins again. All 120 heroes were there |
+
+The simulator's worlds store partial moments, but it does not restore them yet.

@@ -22,7 +22,7 @@ Only the newest partial moment is kept, so `--at` finds none within an outage th
 ## Test
 
 `a_restore_has_the_other_zones_play_while_one_has_no_writer`, on the agent's core and on real processes, and `what_other_zones_have_seen_of_a_stopped_one_is_restored_or_is_mended_on_request`.
-They replace a script that only waited for the status to name a later moment. The status still calls the backup behind, since a partial moment does not keep B2, so the new tests restore and look for the rows.
+They replace a script that only waited for the status to name a later moment. The status still calls the backup behind, since a partial moment does not keep B2, so the new tests restore and look for the rows. The one on real processes was seen to fail without the fix, and the others were not run without it.
 
 ## Cost
 

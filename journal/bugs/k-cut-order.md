@@ -26,4 +26,4 @@ If a node's logical clock lags by more than a survey takes, an added batch may d
 
 ## Cost
 
-A moment may have a few more transactions, all of them committed before its time. `verify` proves the earlier cut, on which a restore can always fall back.
+A moment may have a few more transactions, all of them committed before its time. `verify` proves the earlier cut, on which a restore can always fall back. The added batches hid the simulator's planted bug `CutIgnoresAcks`, so that bug now leaves them out too.

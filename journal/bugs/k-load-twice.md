@@ -23,7 +23,7 @@ A load from standard input without `--job` is neither checked nor recorded. Rele
 
 ## Test
 
-`rows_without_keys_are_made_again_only_under_a_name_that_the_operator_gives` and `a_line_of_the_worlds_own_past_does_not_fire_its_timer_again_unasked`, in `crates/zonedb/tests/cluster/backup/reloading.rs`.
+`rows_without_keys_are_made_again_only_under_a_name_that_the_operator_gives` and `a_line_of_the_worlds_own_past_does_not_fire_its_timer_again_unasked`, in `crates/zonedb/tests/cluster/backup/reloading.rs`. Both were seen to fail without the fix.
 [`k/load_twice.py`](../../testing/known-bugs/k/load_twice.py) shows what is left, and is expected to fail.
 
 ## Cost

@@ -20,7 +20,7 @@ A count that each writer took by itself would have been of another moment than t
 
 ## Test
 
-`sql_and_an_export_of_rows_say_that_a_reply_is_under_way`, and `the_gold_that_sql_finds_and_the_messages_that_it_counts_add_up`, in which the sum and the count are exact under traffic.
+`sql_and_an_export_of_rows_say_that_a_reply_is_under_way`, and `the_gold_that_sql_finds_and_the_messages_that_it_counts_add_up`, in which the sum and the count are exact under traffic. Both were seen to fail without the fix.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Agents on two machines that write to local folders with one path count as one. T
 
 ## Test
 
-`backup::operating::the_status_names_a_location_whose_agent_has_died_beside_another` spells one location with a slash at its end, and restarts the node.
+`backup::operating::the_status_names_a_location_whose_agent_has_died_beside_another` spells one location with a slash at its end, and restarts the node. It was seen to fail without the fix, and the finder's script holds. The case of two machines with one path has no test.
 
 ## Cost
 

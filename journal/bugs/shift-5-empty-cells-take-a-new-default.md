@@ -18,7 +18,7 @@ Giving the missing rows the earlier default would have needed its value, and a j
 
 ## Test
 
-`an_interrupted_load_takes_a_new_default_only_if_the_operator_says_so`, in `crates/zonedb/tests/cluster/backup/reloading.rs`.
+`an_interrupted_load_takes_a_new_default_only_if_the_operator_says_so`, in `crates/zonedb/tests/cluster/backup/reloading.rs`. It was seen to fail without the fix.
 
 ## Cost
 

@@ -249,6 +249,10 @@ impl Replay {
     ///
     /// Returns whether the cut is still consistent. It may not be if a node's logical clock was behind by more than a survey takes.
     pub fn level(&mut self) -> Attempt<bool> {
+        // It would hide that bug in the cut on which a restore falls back.
+        if Bug::CutIgnoresAcks.is_planted() {
+            return Ok(true);
+        }
         loop {
             let (last, mut has_moved) = (self.shards.iter().map(Shard::stamp).max(), false);
             // Format 1 has no limits.
