@@ -3,8 +3,7 @@
 //! A restore and a verification read them all. The agent, which cannot hold a world in memory, looks here before it says
 //! that a point can be restored, and before it deletes the points that came earlier.
 
-use crate::replay::{Attempt, Culprit, Failure, flaw};
-use crate::restore::no_point;
+use crate::replay::{Attempt, Culprit, Failure, flaw, no_point};
 use crate::store::in_parallel;
 use crate::{Backup, Result, Store};
 use std::collections::BTreeSet;

@@ -38,6 +38,10 @@ impl From<Error> for Failure {
     }
 }
 
+pub fn no_point(segment: u64) -> Failure {
+    Failure::Flaw("a restore point is missing".into(), Culprit::Segment(segment))
+}
+
 pub fn flaw(name: &str, defect: Defect, culprit: Culprit) -> Failure {
     Failure::Flaw(format!("the backup's `{name}` {defect}"), culprit)
 }

@@ -1,6 +1,6 @@
 //! Choosing a restore point and rebuilding the world at it. Nothing here changes a cluster.
 
-use crate::replay::{Attempt, Culprit, Failure};
+use crate::replay::{Attempt, Culprit, Failure, no_point};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::objects::{Landmark, Point, Segment};
 use zonedb_format::map::Issuers;
@@ -76,10 +76,6 @@ impl Restored {
         // At version 1 the founders of a shard would begin it empty if none of them had its state.
         map.version = 2;
     }
-}
-
-pub(crate) fn no_point(segment: u64) -> Failure {
-    Failure::Flaw("a restore point is missing".into(), Culprit::Segment(segment))
 }
 
 pub(crate) fn in_gap(time: Timestamp) -> String {

@@ -55,30 +55,13 @@ impl Operator {
             let unsettled = BTreeSet::from_iter(unsettled.map(|(shard, _)| *shard));
             if unsettled.is_empty() {
                 let game_version = reading.tail.game_version();
-                let messages = self.messages_at(&mut reading, stamp).await?;
+                let messages = reading.messages_at(self, stamp).await?;
                 return Ok(Cut { rows: rows_of(reading.copies, tables), game_version, messages });
             }
             if began.elapsed() > PATIENCE {
                 return Err(held_up(map, &unsettled, "a change in several steps has not ended in"));
             }
         }
-    }
-
-    /// The messages that were under way at the cut which has been read up to `stamp`.
-    async fn messages_at(&self, reading: &mut Reading<'_>, stamp: Stamp) -> Result<MessagesUnderWay> {
-        let (map, shards, mut seen) = (reading.map, reading.shards, Vec::new());
-        let is_incomplete = !self.list_messages(map, shards, &mut seen).await;
-        // One shard may have taken a message after its own answer, and before the sender's.
-        let heads = self.ask_writers(map, shards, Ask::Head).await?;
-        reading.follow(Some(stamp), |shard, copy| copy.heard().0 >= heads[&shard]).await?;
-        for (shard, copy) in &mut reading.copies {
-            seen.extend(copy.messages.drain(..).map(|(_, message)| (*shard, message)));
-        }
-        let copies = &reading.copies;
-        let received = |to, from| copies.get(&to)?.received.get(&from).copied();
-        seen.retain(|it| was_under_way(it, |shard| Some(copies.get(&shard)?.position), received));
-        let handlers = seen.into_iter().map(|(_, message)| (message.id, message.handler)).collect();
-        Ok(MessagesUnderWay { handlers, is_incomplete })
     }
 
     /// Returns the position with which each has answered.
@@ -152,6 +135,23 @@ struct Reading<'a> {
 }
 
 impl Reading<'_> {
+    /// The messages that were under way at the cut which has been read up to `stamp`.
+    async fn messages_at(&mut self, operator: &Operator, stamp: Stamp) -> Result<MessagesUnderWay> {
+        let (map, shards, mut seen) = (self.map, self.shards, Vec::new());
+        let is_incomplete = !operator.list_messages(map, shards, &mut seen).await;
+        // One shard may have taken a message after its own answer, and before the sender's.
+        let heads = operator.ask_writers(map, shards, Ask::Head).await?;
+        self.follow(Some(stamp), |shard, copy| copy.heard().0 >= heads[&shard]).await?;
+        for (shard, copy) in &mut self.copies {
+            seen.extend(copy.messages.drain(..).map(|(_, message)| (*shard, message)));
+        }
+        let copies = &self.copies;
+        let received = |to, from| copies.get(&to)?.received.get(&from).copied();
+        seen.retain(|it| was_under_way(it, |shard| Some(copies.get(&shard)?.position), received));
+        let handlers = seen.into_iter().map(|(_, message)| (message.id, message.handler)).collect();
+        Ok(MessagesUnderWay { handlers, is_incomplete })
+    }
+
     /// Reads until every shard has a copy that `is_ready`. Transactions after `through` stay queued.
     async fn follow(
         &mut self,
