@@ -60,6 +60,8 @@ pub enum Bug {
     FiltersOutlastColumn,
     /// A group takes a member through the change of a column that its filters read.
     GroupIgnoresViewersColumn,
+    /// A group takes a member through a change that gives its limit another last row.
+    GroupKeepsLastRow,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
@@ -241,6 +243,7 @@ impl Bug {
         Self::GroupSeesThroughWalls,
         Self::FiltersOutlastColumn,
         Self::GroupIgnoresViewersColumn,
+        Self::GroupKeepsLastRow,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
         Self::QueueOfLoginsStaysShut,

@@ -71,7 +71,7 @@ impl Parked {
     pub fn survey(&mut self, cx: &mut Context) -> (u64, &mut Standing) {
         cx.scheduler.settle(cx.now, &mut self.standing);
         (
-            place_in_sweep(self.member.shards().iter(), true, Some(self.member.point_in_sweep())),
+            place_in_sweep(self.member.shards_in_sweep(), true, Some(self.member.point_in_sweep())),
             &mut self.standing,
         )
     }
@@ -160,7 +160,9 @@ impl Connection {
         let next_upkeep = self.pace.next_upkeep;
         let visit_due = match hand_over_due {
             Some(due) => due.min(next_upkeep),
-            None if self.is_stalled() || self.pace.centre_at_upkeep.is_none() => next_upkeep,
+            None if self.is_stalled() || member.has_centre() && self.pace.centre_at_upkeep.is_none() => {
+                next_upkeep
+            }
             None => next_upkeep + UPKEEP_SLACK,
         };
         Some(Parked {

@@ -192,7 +192,8 @@ pub fn place_in_sweep(
     centre: Option<Point>,
 ) -> u64 {
     let Some(first) = shards.next() else { return NOWHERE };
-    let others = shards.fold(0u16, |hash, shard| hash.wrapping_mul(31).wrapping_add(shard.0 - first.0));
+    let others =
+        shards.fold(0u16, |hash, shard| hash.wrapping_mul(31).wrapping_add(shard.0.wrapping_sub(first.0)));
     u64::from(first.0) << 48
         | u64::from(others << 1 | u16::from(!is_parked)) << 32
         | centre.map_or(0, along_curve)

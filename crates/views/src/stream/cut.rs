@@ -129,6 +129,12 @@ impl<'a> Cut<'a> {
         self.frontier.index_of(shard).map(|(index, position)| (self.mirrors[index], position))
     }
 
+    /// For the shard that has this place in its frontier.
+    #[inline(always)]
+    pub fn at_place(&self, place: usize) -> (&'a Mirror, Position) {
+        (self.mirrors[place], self.frontier.iter().nth(place).expect("it has a mirror there").1)
+    }
+
     /// For a shard that is known to be in the cut.
     #[inline]
     pub fn at(&self, shard: ShardId) -> (&'a Mirror, Position) {

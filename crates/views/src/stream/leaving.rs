@@ -5,15 +5,29 @@
 //! this zone knows of: one that is in transit from it, or is apart from its owner. So every seal says which zones are
 //! *entangled* in that way, and a frame that changes which they are has a new seal.
 
+use super::binding::Binding;
 use super::{Request, Stream, Workbench};
 use crate::Mirrors;
+use crate::plan::Selection;
 use smallvec::SmallVec;
 use zonedb_format::log::Transit;
-use zonedb_model::{Frontier, Place, ShardId, rare};
+use zonedb_model::{Frontier, Grid, Place, Row, ShardId, rare};
 use zonedb_protocol::Frame;
 
 /// A zone with more rows in transit than this counts as entangled, so that sealing takes little time.
 pub(super) const TRANSITS_MAX: usize = 16;
+
+impl Binding {
+    /// Whether a row in transit entangles the zone that it has left, for this binding of an aimed selection.
+    pub(super) fn may_show(&self, selection: &Selection, Row { id, cells }: &Row, grid: &Grid) -> bool {
+        match cells.place() {
+            Place::With(owner) => self.target.owner() == Some(owner),
+            _ => self.whole_region(selection, grid).is_some_and(|area| {
+                selection.reads(*id) && area.holds(*id, cells) && selection.passes_filters(*id, cells)
+            }),
+        }
+    }
+}
 
 impl Stream {
     /// Works out which shards are entangled at the frontier.
@@ -41,14 +55,7 @@ impl Stream {
     /// Whether some result may have this row although it has not arrived.
     fn may_show(&self, mirrors: &dyn Mirrors, from: ShardId, Transit { row, to, seq }: &Transit) -> bool {
         let Some(position) = self.frontier.get(*to) else { return false };
-        let is_seen = match row.cells.place() {
-            Place::With(owner) => self.live.bindings().any(|(_, it)| it.target.owner() == Some(owner)),
-            _ => self.live.areas(mirrors.grid()).any(|(selection, area)| {
-                selection.reads(row.id)
-                    && area.holds(row.id, &row.cells)
-                    && selection.passes_filters(row.id, &row.cells)
-            }),
-        };
+        let is_seen = self.live.bindings().any(|(selection, it)| it.may_show(selection, row, mirrors.grid()));
         is_seen && !mirrors.mirror(*to).is_some_and(|it| it.has_received_at(position, from, *seq))
     }
 

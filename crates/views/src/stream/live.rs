@@ -37,6 +37,13 @@ impl LiveQueries {
             .filter_map(|(selection, binding)| Some((selection, binding.whole_region(selection, grid)?)))
     }
 
+    /// The row that their first area is around, of those that have a position. The anchors are in order.
+    pub(super) fn centre(&self, anchors: &[Anchor]) -> Option<Anchor> {
+        let rows = self.bindings().filter_map(|(selection, _)| Some(selection.walks_with()?.0));
+        let places = rows.filter_map(|row| anchors.binary_search_by_key(&row, |it| it.row).ok());
+        places.map(|place| anchors[place]).find(|anchor| anchor.point.is_some())
+    }
+
     /// Takes the areas that need no walks to where their centres now are.
     pub(super) fn move_areas(&mut self, anchors: &[Anchor], grid: &Grid) {
         for query in &mut self.0 {

@@ -262,9 +262,10 @@ impl Stream {
         !self.may_shrink && self.starting.queries.is_empty() && !self.anchors.iter().any(is_moving)
     }
 
-    /// Where its first anchor with a position is.
+    /// Where its view is, or else its first anchor with a position.
     pub fn centre(&self) -> Option<zonedb_model::Point> {
-        self.anchors.iter().find_map(|anchor| anchor.point)
+        let view = (self.anchors.len() > 1).then(|| self.live.centre(&self.anchors)).flatten();
+        view.iter().chain(&self.anchors).find_map(|anchor| anchor.point)
     }
 
     fn seen_of(&self, shard: ShardId) -> Option<Position> {

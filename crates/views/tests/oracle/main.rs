@@ -10,6 +10,7 @@ mod feeds;
 mod host;
 mod judge;
 mod neighbours;
+mod others;
 mod play;
 mod queries;
 mod quiet;

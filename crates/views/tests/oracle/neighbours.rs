@@ -2,7 +2,8 @@
 
 use crate::feeds::Feeds;
 use crate::judge::{Counts, judge};
-use crate::play::{Client, Kind, Play};
+use crate::others::queries_with_others;
+use crate::play::{Client, Kind, Play, Received};
 use crate::queries::{Select, queries_around, queries_in_throng};
 use crate::rig::{EDGE, Rig};
 use crate::world::{GRID, KEYS, SHARDS};
@@ -16,7 +17,7 @@ use zonedb_format::Message;
 use zonedb_format::request::Ask;
 use zonedb_gateway::{Config, ConnectionId};
 use zonedb_model::planted::{self, Bug};
-use zonedb_model::{Moment, rare};
+use zonedb_model::{Moment, Position, ShardId, rare};
 use zonedb_protocol::{Expander, Frame};
 
 const CLIENTS: u64 = 16;
@@ -28,7 +29,8 @@ type Repertoire = fn(&'static str, u64, &mut SmallRng) -> Vec<Vec<Select>>;
 impl Play {
     /// Each client watches the surroundings of one player or thing.
     fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
-        Self::asking(if kind.is_dense { queries_in_throng } else { queries_around }, kind, seed, configure)
+        let usual = if kind.is_dense { queries_in_throng } else { queries_around };
+        Self::asking(if kind.follows_others { queries_with_others } else { usual }, kind, seed, configure)
     }
 
     pub fn asking(queries: Repertoire, kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
@@ -227,11 +229,17 @@ pub fn compare_in_lockstep(kind: Kind, seed: u64, tick: Duration) -> Play {
     let (with, without) = (grouped.rig.gateway.metrics(), single.rig.gateway.metrics());
     println!("{} frames, {} of them in {} groups", with.frames, with.frames_in_groups, with.groups);
     assert_eq!(without.frames_in_groups, 0);
+    // A search makes its row arrive. So if columns come to name rows, the order of the clients' turns may part the two worlds.
+    let parted = grouped.world.first_difference(&single.world).filter(|_| kind.follows_others);
+    let is_comparable = |frame: &&Received| {
+        let next = |(shard, position): (ShardId, Position)| single.world.stamp_after(shard, position);
+        parted.is_none_or(|parted| frame.end().iter().filter_map(next).all(|stamp| stamp < parted))
+    };
     for (grouped, single) in grouped.clients.iter().zip(&single.clients) {
-        for (grouped, single) in grouped.frames.iter().zip(&single.frames) {
+        for (grouped, single) in grouped.frames.iter().zip(single.frames.iter().take_while(is_comparable)) {
             assert_eq!(in_one_order(&grouped.frame), in_one_order(&single.frame), "seed {seed}");
         }
-        assert_eq!(grouped.frames.len(), single.frames.len(), "seed {seed}");
+        assert!(grouped.frames.len() == single.frames.len() || parted.is_some(), "seed {seed}");
     }
     grouped
 }

@@ -36,11 +36,19 @@ pub struct Kind {
     pub has_viewers: bool,
     /// Whether its dense crowd also has the call of `secrets.ts`, and some of its queries hide positions.
     pub has_secrets: bool,
+    /// Whether its neighbours have the queries of `others.rs`.
+    pub follows_others: bool,
 }
 
 impl Kind {
-    pub const SPARSE: Self =
-        Self { is_crowded: false, is_dense: false, has_rooms: false, has_viewers: false, has_secrets: false };
+    pub const SPARSE: Self = Self {
+        is_crowded: false,
+        is_dense: false,
+        has_rooms: false,
+        has_viewers: false,
+        has_secrets: false,
+        follows_others: false,
+    };
     pub const CROWDED: Self = Self { is_crowded: true, ..Self::SPARSE };
     pub const DENSE: Self = Self { is_dense: true, ..Self::CROWDED };
 }

@@ -151,6 +151,21 @@ impl World {
         self.lend(shard, |shard, context| shard.request(context, &request).result)
     }
 
+    /// The time of the first batch that the other world's logs lack.
+    pub fn first_difference(&self, other: &Self) -> Option<Stamp> {
+        let pairs = self.logs.iter().zip(&other.logs).flat_map(|(own, other)| own.iter().zip(other));
+        pairs
+            .filter(|(own, other)| own.txns != other.txns)
+            .map(|(own, other)| own.stamp.min(other.stamp))
+            .min()
+    }
+
+    /// The time of the first batch that goes beyond a position.
+    pub fn stamp_after(&self, shard: ShardId, position: Position) -> Option<Stamp> {
+        let log = &self.logs[usize::from(shard.0)];
+        Some(log.get(log.partition_point(|batch| batch.last() <= position))?.stamp)
+    }
+
     /// Answers a gateway's search for a row. A row that is in transit is made to arrive first.
     pub fn locate(&mut self, row: RowId) -> Result<Answer, Decline> {
         let is_shared = self.schema.is_shared(row.table());

@@ -2,7 +2,6 @@
 
 use super::super::area::Region;
 use super::super::binding::Binding;
-use super::super::section::{Bindings, Exceptions};
 use super::pass::{Item, Pass};
 use super::window::{Hits, Sight};
 use crate::plan::Selection;
@@ -46,7 +45,7 @@ impl Pass<'_, '_> {
             return Some(());
         }
         let (items, bytes) = (sheet.items.len(), sheet.ops.bytes.len());
-        self.judge_fixed(selection, sight, region)?;
+        self.judge_area((selection, sight), region, &Binding::from(*region))?;
         let sheet = &mut *self.sheet;
         (sheet.fixed.of, sheet.fixed.first, sheet.fixed.bytes) =
             (of, self.first, sheet.ops.bytes.len() - bytes);
@@ -54,8 +53,14 @@ impl Pass<'_, '_> {
         Some(())
     }
 
+    /// Lists the ops of an area whose binding stays as it is.
     #[inline(never)]
-    fn judge_fixed(&mut self, selection: &Selection, sight: Sight, region: &Region) -> Option<()> {
+    pub(super) fn judge_area(
+        &mut self,
+        (selection, sight): (&Selection, Sight),
+        region: &Region,
+        binding: &Binding,
+    ) -> Option<()> {
         self.window.sift(
             selection,
             sight,
@@ -63,22 +68,22 @@ impl Pass<'_, '_> {
             self.first..usize::MAX,
             &mut self.sheet.hits,
         );
-        let (base, exceptions) = (&Binding::from(*region), &mut Exceptions::default());
         for block in self.first / 64..self.sheet.hits.len() {
-            let Hits { near, moves, .. } = self.sheet.hits[block];
-            for (index, is_move) in bits(near).map(|bit| (64 * block + bit, moves >> bit & 1 == 1)) {
+            let Hits { near, moves, inside } = self.sheet.hits[block];
+            // A hidden move well inside the area means nothing.
+            for (index, is_move) in
+                bits(near & (moves | !inside)).map(|bit| (64 * block + bit, moves >> bit & 1 == 1))
+            {
                 match region.side_of_short_move(region, self.window.entries[index].mark).filter(|_| is_move) {
                     Some(true) => self.sheet.copy(index),
                     Some(false) => self.cut.work.add(Step::Point, 4),
                     None => {
                         let change = self.window.change(index, selection, self.cut);
-                        let bindings = Bindings { base, before: base, after: base };
-                        self.judge(index, selection, change.as_slice(), bindings, exceptions)?
+                        self.judge_bound(index, selection, change, binding)?
                     }
                 }
             }
         }
-        debug_assert!(exceptions.len() == 0, "only a change of binding makes exceptions");
         Some(())
     }
 }

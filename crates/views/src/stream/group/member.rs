@@ -3,11 +3,12 @@
 use super::super::area::{Reach, Region};
 use super::super::band::Band;
 use super::super::binding::Target;
-use super::super::follow::Whereabouts;
+use super::super::follow::{Anchor, Whereabouts};
 use super::super::kept::Kept;
 use super::super::wants::LOOKAHEADS_A_ZONE;
 use super::super::{Query, Stream, TokenKeys};
 use super::Groups;
+use super::others::Others;
 use super::seal::Seal;
 use super::shape::Shape;
 use crate::mirror::{PLANE, Room};
@@ -20,9 +21,8 @@ use zonedb_format::FeedFilter;
 use zonedb_model::{Point, Position, Rect, RowId, ShardId, prefetch};
 use zonedb_protocol::Handles;
 
-/// A view that is no wider than a zone overlaps four. The fifth is the shared shard, or that of a fixed area.
-pub const SHARDS_MAX: usize = 5;
-const NO_SHARD: ShardId = ShardId(u16::MAX);
+/// A group cannot be interrupted within a member's turn, which looks at each of its shards.
+const SHARDS_MAX: usize = ShardBits::BITS as usize;
 /// A window has room for steps of up to this many millimetres beyond its members' views.
 const STEP_MAX: i32 = 20_000;
 /// A nearest K in a dense crowd has less, or its window would hold mostly changes that it cannot see.
@@ -30,34 +30,28 @@ const STEP_MIN: i32 = 4_000;
 /// In a frame with such a step, a nearest K can also come to reach this many times as far.
 const GROWTH_MAX: f64 = 1.2;
 
-/// One for each of a member's shards, in their order, and then zeros.
-pub type Positions = [Position; SHARDS_MAX];
-
+/// One for each of a member's shards, in their order. A view that is no wider than a zone overlaps four.
+pub type Positions = SmallVec<[Position; 5]>;
 /// The shards that a member reads, in order.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Shards([ShardId; SHARDS_MAX]);
-
-impl Shards {
-    #[inline]
-    pub fn iter(self) -> impl Iterator<Item = ShardId> {
-        self.0.into_iter().take_while(|shard| *shard != NO_SHARD)
-    }
-}
+pub type Shards = SmallVec<[ShardId; 8]>;
+/// A bit for each of those.
+pub type ShardBits = u128;
 
 /// A parked stream: all that changes from one of its usual frames to the next.
 #[repr(C)]
 pub struct Member {
     pub(super) shards: Shards,
-    /// Which of them holds its anchor.
+    /// Which of them holds its centre.
     pub(super) home: u8,
-    /// A bit for each zone that it reads only for fixed areas, and so may have mirrored in part.
-    pub(super) far_zones: u8,
     /// Whether some of `answered` may be beyond `at`.
     pub(super) is_answered_ahead: bool,
     pub(super) broken: Option<Broken>,
     /// How far from the centre its group's window must reach.
     pub(super) span: i32,
     pub(super) shape: Arc<Shape>,
+    /// `None` if all its queries of zones are about its centre.
+    pub(super) others: Option<Box<Others>>,
+    /// The row at its centre, and where that is, if its shape has one.
     pub(super) anchor: RowId,
     pub(super) centre: Point,
     pub(super) room: Option<Room>,
@@ -77,13 +71,45 @@ pub(super) struct Rank {
 }
 
 impl Member {
-    pub fn shards(&self) -> Shards {
-        self.shards
+    /// Its shards, by which to sort it among its neighbours. Those of its view lead, so that it is served while they are in
+    /// the cache.
+    #[inline]
+    pub fn shards_in_sweep(&self) -> impl Iterator<Item = ShardId> {
+        let home = self.others.as_ref().map(|_| self.shards[usize::from(self.home)]);
+        home.into_iter().chain(self.shards.iter().copied())
+    }
+
+    /// The zones that its view does not overlap, each with what it reads there.
+    #[inline]
+    pub fn far_zones(&self) -> impl Iterator<Item = (ShardId, FeedFilter)> {
+        self.others
+            .iter()
+            .flat_map(|it| &it.far)
+            .map(|(zone, feed_filter)| (self.shards[*zone], *feed_filter))
+    }
+
+    pub fn has_centre(&self) -> bool {
+        self.shape.has_centre
+    }
+
+    /// The rows that it follows, in order.
+    pub(super) fn anchors(&self) -> SmallVec<[Anchor; 8]> {
+        let mut anchors = SmallVec::<[Anchor; 8]>::from_iter(self.others.iter().flat_map(|it| it.anchors()));
+        if let (true, Err(place)) =
+            (self.has_centre(), anchors.binary_search_by_key(&self.anchor, |it| it.row))
+        {
+            let whereabouts = Whereabouts::Held(self.shards[usize::from(self.home)]);
+            anchors.insert(
+                place,
+                Anchor { row: self.anchor, whereabouts, point: Some(self.centre), room: self.room },
+            );
+        }
+        anchors
     }
 
     /// How far it has come in each of its shards.
     pub fn positions(&self) -> impl Iterator<Item = (ShardId, Position)> {
-        self.shards.iter().zip(self.at)
+        self.shards.iter().copied().zip(self.at.iter().copied())
     }
 
     pub fn centre(&self) -> Point {
@@ -92,7 +118,9 @@ impl Member {
 
     /// Centres for which [`Stream::zones_ahead`] gives the same zones as for this one.
     pub fn same_zones_ahead(&self, centre: Point) -> Rect {
-        if PLANE.contains(centre) {
+        if !self.has_centre() {
+            return Rect::around(self.centre, 0);
+        } else if PLANE.contains(centre) {
             return PLANE;
         }
         let zone = self.shape.grid.zone_mm;
@@ -114,20 +142,22 @@ impl Member {
     #[inline]
     pub fn prefetch_bands(&self) {
         self.ranks.iter().filter_map(|rank| rank.band.hint()).for_each(prefetch);
+        self.others.as_deref().inspect(|others| prefetch(*others));
     }
 
     /// The same, one pointer deeper.
     #[inline]
     pub fn prefetch_rims(&self) {
         self.ranks.iter().filter_map(|rank| rank.band.hint()?.rim()).for_each(|rim| rim.prefetch());
+        self.others.as_deref().inspect(|others| others.prefetch());
     }
 
     /// Call it after its stream has noted an answer.
     #[inline]
     pub fn note_answers(&mut self, stream: &Stream) {
-        for (index, shard) in self.shards.iter().enumerate() {
-            self.answered[index] = stream.answered.get(shard).unwrap_or_default();
-            self.is_answered_ahead |= self.answered[index] > self.at[index];
+        for ((shard, at), answered) in self.shards.iter().zip(&self.at).zip(&mut self.answered) {
+            *answered = stream.answered.get(*shard).unwrap_or_default();
+            self.is_answered_ahead |= *answered > *at;
         }
     }
 
@@ -173,34 +203,36 @@ impl Stream {
         groups: &mut Groups,
         keys: &TokenKeys,
     ) -> Option<Member> {
-        let (&[anchor], grid) = (&self.anchors[..], mirrors.grid()) else { return None };
-        let (Whereabouts::Held(home), Some(centre)) = (anchor.whereabouts, anchor.point) else { return None };
+        let grid = mirrors.grid();
         if self.frontier.len() > SHARDS_MAX
+            || self.frontier.shards().next()? == grid.shared_shard()
             || !self.is_at_rest()
             || !handles.frontier().shards().eq(self.frontier.shards())
         {
             return None;
         }
-        let (home, shape) =
-            (self.frontier.index_of(home)?.0 as u8, groups.shapes.of(&self.live, anchor.row, grid)?);
-        let (mut shards, mut at, mut far_zones) = (Shards([NO_SHARD; SHARDS_MAX]), Positions::default(), 0);
-        for (index, (shard, position)) in self.frontier.iter().enumerate() {
-            (shards.0[index], at[index]) = (shard, position);
-            if shard != grid.shared_shard() {
-                let is_far = shape.fixed.far_tables != 0
-                    && !Region::around(centre, shape.radius, None, grid)
-                        .in_room(anchor.room)
-                        .overlaps(shard, grid);
-                let needed = if is_far { shape.far_filter } else { FeedFilter::ALL };
-                mirrors.mirror(shard).filter(|it| it.feed_filter.includes(needed))?;
-                far_zones |= u8::from(is_far) << index;
-            }
+        let centre = self.live.centre(&self.anchors);
+        let home = match centre.map(|it| it.whereabouts) {
+            Some(Whereabouts::Held(home)) => self.frontier.index_of(home)?.0 as u8,
+            Some(_) => return None,
+            // Streams share the very bytes of a fixed plan's sections, which an edge's link then carries once.
+            None if self.live.iter().any(|query| query.plan.is_fixed) => return None,
+            None => 0,
+        };
+        let shape = groups.shapes.of(&self.live, centre.map(|it| it.row), grid)?;
+        let others = match shape.has_others || !shape.has_centre || self.anchors.len() > 1 {
+            true => Some(Box::new(Others::new(self, &shape, centre)?)),
+            false => None,
+        };
+        let (shards, at): (Shards, Positions) = self.frontier.iter().unzip();
+        for (index, zone) in shards.iter().enumerate().filter(|(_, it)| **it != grid.shared_shard()) {
+            let needed = others.as_ref().map_or(FeedFilter::ALL, |it| it.feed_filter(index));
+            mirrors.mirror(*zone).filter(|it| it.feed_filter.includes(needed))?;
         }
-        let seal = self.last_seal.lend(shards, keys, || self.live.encode(&self.maybe_forgotten, keys));
+        let seal = self.last_seal.lend(&shards, keys, || self.live.encode(&self.maybe_forgotten, keys));
         let mut member = Member {
             shards,
             home,
-            far_zones,
             is_answered_ahead: false,
             broken: None,
             span: 0,
@@ -211,13 +243,14 @@ impl Stream {
                 .flat_map(Query::take_ranks)
                 .collect(),
             shape,
-            anchor: anchor.row,
-            centre,
-            room: anchor.room,
+            others,
+            anchor: centre.map(|it| it.row).unwrap_or_default(),
+            centre: centre.and_then(|it| it.point).unwrap_or_default(),
+            room: centre.and_then(|it| it.room),
+            answered: at.clone(),
             at,
             seal,
             handles: std::mem::take(handles),
-            answered: Positions::default(),
         };
         member.measure_span();
         member.note_answers(self);
@@ -225,23 +258,27 @@ impl Stream {
     }
 
     /// Takes the stream to where its member is, and returns its client's handles.
-    pub fn unpark(
-        &mut self,
-        Member { shards, shape, centre, room, at, seal, ranks, handles, broken, .. }: Member,
-    ) -> Handles {
+    pub fn unpark(&mut self, member: Member) -> Handles {
+        match &member.others {
+            Some(_) => self.anchors.copy_from_slice(&member.anchors()),
+            None => self.anchors[0].point = Some(member.centre),
+        }
+        let Member { shards, shape, anchor, centre, room, at, seal, ranks, handles, broken, .. } = member;
         // These have left the cache since its last visit, and are waited for together.
         for query in self.live.iter() {
             prefetch(&query.plan.selections[..]);
             prefetch(&query.bindings[..]);
         }
-        self.last_seal.take_back(seal, shards);
+        self.last_seal.take_back(seal, &shards);
         self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
-        self.anchors[0].point = Some(centre);
         (self.broken, self.owes_frame) = (broken, self.owes_frame || broken.is_some());
         let mut ranks = ranks.into_iter();
         for Query { plan, bindings, bands, .. } in self.live.iter_mut() {
             for (index, (selection, binding)) in plan.selections.iter().zip(bindings).enumerate() {
-                let Some((_, radius)) = binding.aimed(selection).walks_with() else { continue };
+                let around = binding.aimed(selection).walks_with();
+                let Some((_, radius)) = around.filter(|(row, _)| shape.has_centre && *row == anchor) else {
+                    continue;
+                };
                 let rank = selection.nearest().and_then(|_| ranks.next());
                 let reach = rank.as_ref().and_then(|rank| rank.reach);
                 binding.target =
@@ -259,11 +296,11 @@ impl Stream {
 impl Query {
     fn take_ranks(&self) -> impl Iterator<Item = Rank> {
         let selections = self.plan.selections.iter().zip(&self.bindings).enumerate();
-        selections.filter(|(_, (selection, _))| selection.nearest().is_some()).map(|(index, (_, binding))| {
-            Rank {
-                reach: binding.target.region().reach(),
-                band: self.bands.get(index).map(Cell::take).unwrap_or_default(),
-            }
+        let ranked = selections
+            .filter(|(_, (it, binding))| it.nearest().and(binding.target.region().circle).is_some());
+        ranked.map(|(index, (_, binding))| Rank {
+            reach: binding.target.region().reach(),
+            band: self.bands.get(index).map(Cell::take).unwrap_or_default(),
         })
     }
 }

@@ -4,15 +4,17 @@
 //! positions are out of date. Members that read the same shards form a [`Group`] for one turn. They share one cut, one
 //! `window` of changes, one frame head and one request for closings.
 //!
-//! A group takes only the frames in which no shard joins or leaves, and the one anchor stays in its zone. It judges hard
+//! A group takes only the frames in which no shard joins or leaves, and each anchor stays in its zone. It judges hard
 //! changes with the same `Section` and `Rim` as a walk does. It moves a member only once that member's frame is certain, so
 //! it may refuse any frame at any point. The stream then takes an ordinary turn.
 
+mod bound;
 mod census;
 mod circle;
 mod fixed;
 mod member;
 mod nearest;
+mod others;
 mod pass;
 mod seal;
 mod seen;
@@ -21,7 +23,7 @@ mod transits;
 mod walls;
 mod window;
 
-pub use member::{Member, Shards};
+pub use member::Member;
 pub use seal::Sealing;
 
 use super::cut::Cut;
@@ -32,7 +34,8 @@ use super::{Closing, TokenKeys};
 use crate::mirror::{Mark, Watch};
 use crate::work::Step;
 use crate::{Limits, Mirrors};
-use member::{Positions, SHARDS_MAX};
+use member::{Positions, Shards};
+use others::{Update, Updates};
 use pass::{Content, Pass, Sheet};
 use shape::{Kind, Shape, Shapes};
 use smallvec::SmallVec;
@@ -40,11 +43,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use transits::Transits;
-use window::{Index, Window};
+use window::{Index, Numbers, Window};
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
 use zonedb_model::usage::Cost;
-use zonedb_model::{Area, Frontier, Grid, Moment, Position, Rect, ShardId, rare};
+use zonedb_model::{Area, Frontier, Grid, Moment, Position, Rect, ShardId, Stamp, rare};
 use zonedb_protocol::SubscriptionId;
 use zonedb_protocol::binary::{FrameHead, WrittenFrame};
 
@@ -76,31 +79,32 @@ pub struct Roster {
     high: Positions,
     /// No other change can concern any of them, even after a step.
     watch: Watch,
+    /// Either all have a centre or none has.
+    has_centres: bool,
     widest_radius: i32,
     centres: Rect,
-    /// A bit for each zone that they all read only for fixed areas.
-    far_zones: u8,
-    /// What they read of those zones, and of the shared shard.
-    far_filter: FeedFilter,
+    /// Whether any has [far zones](Member::far_zones).
+    pub has_others: bool,
+    /// What they read of the shared shard.
     shared_filter: FeedFilter,
-    /// The address of the last shape that those have taken in.
+    /// The address of the last shape that this has taken in.
     last_shape: usize,
 }
 
 impl Roster {
     #[inline]
     pub fn new(first: &Member) -> Self {
-        let (Member { shards, at, far_zones, .. }, shape) = (first, &first.shape);
+        let (Member { shards, at, others, .. }, shape) = (first, &first.shape);
         let [area, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
         Self {
-            shards: *shards,
-            low: *at,
-            high: *at,
-            watch: Watch { area, room: first.room, ..shape.fixed },
+            shards: Shards::from_slice(shards),
+            low: Positions::from_slice(at),
+            high: Positions::from_slice(at),
+            watch: Watch { area, room: first.room, ..others.as_ref().map(|it| it.watch).unwrap_or_default() },
+            has_centres: shape.has_centre,
             widest_radius: shape.radius,
             centres,
-            far_zones: *far_zones,
-            far_filter: shape.far_filter,
+            has_others: others.is_some(),
             shared_filter: shape.shared_filter,
             last_shape: Arc::as_ptr(shape).addr(),
         }
@@ -109,12 +113,15 @@ impl Roster {
     /// Returns false, and adds nothing, if the member reads other shards or is behind a wall.
     #[inline]
     pub fn add(&mut self, member: &Member) -> bool {
-        if member.shards != self.shards || member.room != self.watch.room {
+        if member.shards != self.shards
+            || member.room != self.watch.room
+            || member.has_centre() != self.has_centres
+        {
             return false;
         }
         if member.at != self.low {
-            for (index, at) in member.at.into_iter().enumerate() {
-                (self.low[index], self.high[index]) = (self.low[index].min(at), self.high[index].max(at));
+            for ((low, high), at) in self.low.iter_mut().zip(&mut self.high).zip(&member.at) {
+                (*low, *high) = (*at.min(low), *at.max(high));
             }
         }
         if !Bug::GroupWatchesOnlyItsFirst.is_planted() {
@@ -122,33 +129,31 @@ impl Roster {
         }
         self.centres = self.centres.joined(Rect::around(member.centre, 0));
         self.widest_radius = self.widest_radius.max(member.shape.radius);
-        self.far_zones &= member.far_zones;
+        if let Some(others) = &member.others {
+            self.watch.join_far(&others.watch);
+            self.has_others = true;
+        }
         let shape = Arc::as_ptr(&member.shape).addr();
         if !member.shape.is_plain && std::mem::replace(&mut self.last_shape, shape) != shape {
-            self.watch.join_far(&member.shape.fixed);
-            self.far_filter = self.far_filter | member.shape.far_filter;
             self.shared_filter = self.shared_filter | member.shape.shared_filter;
         }
         true
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        self.shards.iter()
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().copied()
     }
 
-    /// The shards that none of their own views overlaps, each with what they read there.
-    pub fn far_shards(&self, grid: &Grid) -> impl Iterator<Item = (ShardId, FeedFilter)> + use<'_> {
-        let shared = grid.shared_shard();
-        self.shards().enumerate().filter_map(move |(index, shard)| match shard == shared {
-            true => Some((shard, self.shared_filter)),
-            false => (self.far_zones >> index & 1 == 1).then_some((shard, self.far_filter)),
-        })
+    /// What they read of the shared shard, if they read that.
+    pub fn shared_filter(&self, grid: &Grid) -> Option<FeedFilter> {
+        (self.shards.last() == Some(&grid.shared_shard())).then_some(self.shared_filter)
     }
 
     /// Zones among which are all that its members' views overlap, or could soon reach.
     pub fn zones_around(&self, grid: &Grid) -> impl Iterator<Item = ShardId> + use<> {
         let bounds = self.centres.grown(self.widest_radius + grid.zone_mm / LOOKAHEADS_A_ZONE);
-        grid.shards_in(Area { room: self.watch.room.map(|room| room.id()), bounds })
+        let area = Area { room: self.watch.room.map(|room| room.id()), bounds };
+        self.has_centres.then(|| grid.shards_in(area)).into_iter().flatten()
     }
 }
 
@@ -164,18 +169,22 @@ pub struct Group<'a> {
     /// The positions of the cut, and those of the mirrors' heads.
     end: Positions,
     heads: Positions,
+    /// The places of the zones that are mirrored only in part.
+    sifted: SmallVec<[u8; 16]>,
     /// The stamps of the cut's last transactions in its zones, and in the shared shard.
     latest: Horizons,
     /// In each zone, a position beyond the cut at which some member's call has been answered.
     answered: Frontier,
+    /// The latest change beyond the cut of a row that some member follows, and may see.
+    last_news: Option<Stamp>,
     /// Where the last member began.
     start: Option<Start>,
+    start_at: Positions,
 }
 
 /// What members have in common that begin at the same positions.
 #[derive(Clone, Copy)]
 struct Start {
-    at: Positions,
     /// Those positions, and the cut's.
     span: [FrontierHash; 2],
     /// The first entry of the window that is after those.
@@ -206,19 +215,20 @@ impl Groups {
         mirrors: &'a dyn Mirrors,
         limits: Limits,
     ) -> Option<Group<'a>> {
-        let (grid, mut heads) = (mirrors.grid(), Positions::default());
+        let (grid, mut heads, mut sifted) = (mirrors.grid(), Positions::new(), SmallVec::new());
         for (index, shard) in roster.shards().enumerate() {
             let mirror = mirrors.mirror(shard).filter(|it| it.history.oldest() <= roster.low[index])?;
-            let is_far = roster.far_zones >> index & 1 == 1 || shard == grid.shared_shard();
-            (is_far || mirror.feed_filter == FeedFilter::ALL).then_some(())?;
-            heads[index] = mirror.head();
+            if mirror.feed_filter != FeedFilter::ALL && shard != grid.shared_shard() {
+                roster.has_others.then(|| sifted.push(index as u8))?;
+            }
+            heads.push(mirror.head());
         }
-        let start = Frontier::from_iter(roster.shards().zip(roster.high));
+        let start = Frontier::from_iter(roster.shards().zip(roster.high.iter().copied()));
         let cut = Cut::latest(mirrors, &start, &start, None, |_| true).ok();
         let cut = cut.filter(|cut| !cut.stands_still && cut.held_by.is_none())?.into_room(roster.watch.room);
         let (mut end, mut latest) = (Positions::default(), Horizons::default());
-        for (index, (mirror, position)) in cut.iter().enumerate() {
-            end[index] = position;
+        for (mirror, position) in cut.iter() {
+            end.push(position);
             latest.raise(mirror.shard, grid, mirror.history.stamp_at(position));
         }
         let Self { index, masked, sheet, head, sections, .. } = self;
@@ -237,21 +247,24 @@ impl Groups {
             transits,
             end,
             heads,
+            sifted,
             latest,
             answered,
+            last_news: None,
             start: None,
+            start_at: Positions::new(),
         })
     }
 }
 
-impl Group<'_> {
+impl<'a> Group<'a> {
     /// Moves a member of the roster to the group's cut, within about a `budget` of work. After `None` it has not moved,
     /// and must take an ordinary turn.
     #[inline]
     pub fn advance(&mut self, member: &mut Member, limits: &Limits, budget: Duration) -> Option<Advance> {
         let start = match self.start {
-            Some(start) if start.at == member.at => start,
-            _ => self.begin_at(member.at)?,
+            Some(start) if self.start_at == member.at => start,
+            _ => self.begin_at(&member.at)?,
         };
         let shape = Arc::as_ptr(&member.shape).addr();
         if !member.shape.is_plain && start.readable != shape {
@@ -260,8 +273,10 @@ impl Group<'_> {
         }
         self.cut.work.add(Step::Lookup, 1);
         let (sections, mut stepped) = (self.sections.len() as u32, Some(false));
-        if start.first < self.window.len() {
-            stepped = self.make_sections(member, &start, limits, budget);
+        if member.others.is_some() || !self.sifted.is_empty() {
+            stepped = self.make_sections_with_others(member, &start, limits, budget);
+        } else if start.first < self.window.len() {
+            stepped = self.make_sections(member, (&start, &[]), limits, budget);
         }
         if stepped.is_some() && !member.ranks.is_empty() {
             self.pass_unread_rims(member, start.span);
@@ -272,7 +287,7 @@ impl Group<'_> {
             self.sections.truncate(sections as usize);
             return None;
         };
-        member.at = self.end;
+        member.at.copy_from_slice(&self.end);
         if member.is_answered_ahead {
             self.note_answers(member);
         }
@@ -284,7 +299,7 @@ impl Group<'_> {
     /// Takes along the rims of the selections that have read no change, if the window would have had any that concerns them.
     #[inline(never)]
     fn pass_unread_rims(&self, member: &mut Member, span: [FrontierHash; 2]) {
-        let forms = member.shape.queries.iter().flat_map(|(_, forms)| forms);
+        let forms = member.shape.forms();
         for (rank, form) in
             member.ranks.iter_mut().zip(forms.filter(|it| matches!(it.kind, Kind::Nearest(_))))
         {
@@ -296,50 +311,76 @@ impl Group<'_> {
     }
 
     #[inline(never)]
-    fn begin_at(&mut self, at: Positions) -> Option<Start> {
-        let mut numbers = [0; SHARDS_MAX];
-        for (index, (mirror, _)) in self.cut.iter().enumerate() {
-            numbers[index] = mirror.history.changes_until(at[index]);
-        }
+    fn begin_at(&mut self, at: &[Position]) -> Option<Start> {
+        let (from, frontier) = (|| at.iter().copied(), &self.cut.frontier);
+        let numbers =
+            || Numbers::from_iter(self.cut.iter().zip(at).map(|((it, _), at)| it.history.changes_until(*at)));
         let first = match self.window.len() {
+            0 => 0,
             _ if Bug::GroupStartsAllTogether.is_planted() => 0,
-            LONG_WINDOW.. if self.is_one_time(at) => self.window.search_first(&numbers),
+            LONG_WINDOW.. if self.is_one_time(at) => self.window.search_first(&numbers()),
             length => {
                 self.cut.work.add(Step::Point, length);
-                self.window.first_from(&numbers)?
+                self.window.first_from(&numbers())?
             }
         };
-        let moved = self.cut.iter().zip(at).filter(|((it, end), at)| *at < it.history.last_real(*end));
+        let moved = self.cut.iter().zip(from()).filter(|((it, end), at)| *at < it.history.last_real(*end));
         let oldest_unsent = moved.filter_map(|((it, _), at)| Some(it.history.first_real_after(at)?.1)).min();
-        let frontier = &self.cut.frontier;
-        let span = [FrontierHash::of(frontier.shards().zip(at)), FrontierHash::of(frontier.iter())];
-        Some(*self.start.insert(Start { at, span, first, oldest_unsent, readable: 0 }))
+        let span = [FrontierHash::of(frontier.shards().zip(from())), FrontierHash::of(frontier.iter())];
+        self.start_at = Positions::from_slice(at);
+        Some(*self.start.insert(Start { span, first, oldest_unsent, readable: 0 }))
     }
 
     /// Whether all of the zones' transactions up to these positions are earlier than all that follow them in the cut.
-    fn is_one_time(&self, at: Positions) -> bool {
+    fn is_one_time(&self, at: &[Position]) -> bool {
         self.cut.work.add(Step::Lookup, 1);
         let shared = self.mirrors.grid().shared_shard();
-        let zones = || self.cut.iter().zip(at).filter(|((mirror, _), _)| mirror.shard != shared);
+        let zones =
+            || self.cut.iter().zip(at.iter().copied()).filter(|((mirror, _), _)| mirror.shard != shared);
         let last = zones().map(|((mirror, _), at)| mirror.history.stamp_at(at)).max();
         zones().all(|((mirror, end), at)| at >= end || Some(mirror.history.stamp_at(at.next())) > last)
     }
 
-    /// Whether the tables that it reads are mirrored, the shared ones are unchanged, and no row lacks a migration that it needs.
+    /// Whether the shared tables that it reads are mirrored and unchanged, and no row lacks a migration that it needs.
     #[inline(never)]
-    fn is_readable_by(&self, shape: &Shape, at: &Positions) -> bool {
+    fn is_readable_by(&self, shape: &Shape, at: &[Position]) -> bool {
         let shared = self.mirrors.grid().shared_shard();
-        self.cut.iter().zip(*at).all(|((mirror, _), at)| {
+        self.cut.iter().zip(at).all(|((mirror, _), &at)| {
             let is_at_rest = || {
                 mirror.feed_filter.includes(shape.shared_filter)
                     && !mirror.history.has_changed(&shape.shared_tables, at)
             };
-            (if mirror.shard == shared {
-                is_at_rest()
-            } else {
-                mirror.feed_filter.includes(shape.far_filter)
-            }) && shape.requirements.iter().all(|it| mirror.unmigrated(*it, at, self.cut.work).is_none())
+            (mirror.shard != shared || is_at_rest())
+                && shape.requirements.iter().all(|it| mirror.unmigrated(*it, at, self.cut.work).is_none())
         })
+    }
+
+    /// The same as `make_sections`, for any member. It also moves the rows that the member follows.
+    #[inline(never)]
+    fn make_sections_with_others(
+        &mut self,
+        member: &mut Member,
+        start: &Start,
+        limits: &Limits,
+        budget: Duration,
+    ) -> Option<bool> {
+        let (others, cut) = (member.others.as_deref()?, &self.cut);
+        let is_read = |zone: usize| cut.at_place(zone).0.feed_filter.includes(others.feed_filter(zone));
+        self.sifted.iter().all(|zone| is_read(usize::from(*zone))).then_some(())?;
+        let updates = if member.at == self.end {
+            Updates::new()
+        } else {
+            others.updates(&member.shape, &member.at, cut)?
+        };
+        if self.end != self.heads {
+            self.last_news = self.last_news.max(others.last_news(&member.shape, cut));
+        }
+        if updates.is_empty() && start.first == self.window.len() {
+            return Some(false);
+        }
+        let has_stepped = self.make_sections(member, (start, &updates), limits, budget)?;
+        member.others.as_mut()?.take(&updates);
+        Some(has_stepped)
     }
 
     /// Puts a member's sections on the sheet, and moves its centre. Returns whether that has stepped.
@@ -347,11 +388,11 @@ impl Group<'_> {
     fn make_sections(
         &mut self,
         member: &mut Member,
-        &Start { first, span, .. }: &Start,
+        (&Start { first, span, .. }, updates): (&Start, &[Update<'a>]),
         limits: &Limits,
         budget: Duration,
     ) -> Option<bool> {
-        let Member { shape, anchor, centre, at, ranks, handles, .. } = member;
+        let Member { shape, others, anchor, centre, at, ranks, handles, .. } = member;
         let (cut, grid, items) = (&self.cut, self.mirrors.grid(), self.sheet.items.len());
         let room = self.sheet.begin_frame(FRAME_BYTES_MAX.min(limits.snapshot_bytes));
         let (window, sheet) = (&mut self.window, &mut *self.sheet);
@@ -365,10 +406,15 @@ impl Group<'_> {
             span,
             anchor: *anchor,
             centre: *centre,
+            others: others.as_deref(),
+            updates,
+            bindings_read: 0,
             room,
             budget,
         };
-        pass.follow_anchor(member.home, shape)?;
+        if shape.has_centre {
+            pass.follow_anchor(member.home, shape)?;
+        }
         let mut reaches = SmallVec::<[_; 2]>::new();
         for (id, forms) in &shape.queries {
             let section = pass.sheet.items.len();
@@ -401,7 +447,7 @@ impl Group<'_> {
     #[inline(never)]
     fn note_answers(&mut self, member: &mut Member) {
         member.is_answered_ahead = false;
-        for (index, shard) in member.shards.iter().enumerate() {
+        for (index, &shard) in member.shards.iter().enumerate() {
             let answered: Position = member.answered[index];
             member.is_answered_ahead |= self.end[index] < answered;
             if self.end[index] < answered && answered <= self.heads[index] {
@@ -448,7 +494,7 @@ impl Group<'_> {
             let mut last = None;
             self.cut.work.add(Step::Point, 2 * numbers.len());
             history.visit_watched(numbers, &self.window.watch, |_, mark, _| last = Some(mark.stamp));
-            last
+            last.max(self.last_news)
         })
     }
 }

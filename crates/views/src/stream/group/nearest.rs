@@ -244,7 +244,7 @@ impl Pass<'_, '_> {
         }
         rare!("gateway: a group's nearest K needs a general search");
         let time = (next > self.first).then(|| self.window.entries[next - 1].time());
-        let positions = self.cut.iter().zip(*self.at).map(|((mirror, end), start)| {
+        let positions = self.cut.iter().zip(self.at).map(|((mirror, end), &start)| {
             (mirror.shard, time.map_or(start, |time| time.position_in(mirror, start, end)))
         });
         let cut = self.cut.back_to(&positions.collect());

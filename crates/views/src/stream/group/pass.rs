@@ -8,7 +8,8 @@ use super::super::reader::Time;
 use super::super::section::{Bindings, Change, Exceptions, Output, Section};
 use super::census::Census;
 use super::fixed::Reading;
-use super::member::{Positions, Rank};
+use super::member::Rank;
+use super::others::{Others, Update};
 use super::seen::Memo;
 use super::shape::{Form, Kind, Shape};
 use super::window::{Entry, Hits, Window};
@@ -20,7 +21,7 @@ use smallvec::SmallVec;
 use std::ops::Range;
 use std::time::Duration;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Grid, Point, RowId};
+use zonedb_model::{Grid, Point, Position, RowId};
 
 /// Stands for the entry of the rows that enter and leave at a frame's end.
 pub const CLOSING: usize = u32::MAX as usize;
@@ -28,7 +29,7 @@ pub const CLOSING: usize = u32::MAX as usize;
 /// Some ops of a section.
 #[derive(Clone, Copy)]
 pub struct Item {
-    /// An entry of their transaction, or `CLOSING`.
+    /// An entry of their transaction, or `CLOSING`. The updates of a member's followed rows count on from the last entry.
     pub entry: u32,
     pub content: Content,
     /// Where they are among the sheet's ops.
@@ -138,13 +139,17 @@ pub struct Pass<'p, 'a> {
     pub window: &'p mut Window<'a>,
     pub sheet: &'p mut Sheet,
     /// Where the frame begins, and the first entry after that.
-    pub at: &'p Positions,
+    pub at: &'p [Position],
     pub first: usize,
     /// The frame's start and end, for the bands that are kept.
     pub span: [FrontierHash; 2],
     pub anchor: RowId,
     /// As of the frame's start.
     pub centre: Point,
+    /// What else it reads, the updates of the rows that it follows there, and how many of its bindings have been read.
+    pub others: Option<&'p Others>,
+    pub updates: &'p [Update<'a>],
+    pub bindings_read: usize,
     /// How long the sheet's ops may get, and how much work the pass may do.
     pub room: usize,
     pub budget: Duration,
@@ -166,8 +171,8 @@ impl<'a> Pass<'_, 'a> {
             if !(is_local && zone == home) && event.kind != mirror::Kind::Emit {
                 return None;
             }
-            if !(mark.changed & shape.viewer_columns).is_empty()
-                && mark.id == self.anchor
+            if mark.id == self.anchor
+                && shape.is_aimed_anew_by(mark)
                 && !Bug::GroupIgnoresViewersColumn.is_planted()
             {
                 return None;
@@ -207,6 +212,10 @@ impl<'a> Pass<'_, 'a> {
                 reach.map(|reach| reaches.push(reach))
             }
             Kind::Fixed(ref region) => self.read_fixed(selection, region),
+            Kind::Bound(_) => {
+                self.bindings_read += 1;
+                self.read_bound(selection, self.others?, self.bindings_read - 1)
+            }
             Kind::Anchor | Kind::Owned if self.sheet.own.is_empty() => Some(()),
             Kind::Anchor | Kind::Owned => self.read_own(selection, matches!(form.kind, Kind::Anchor)),
         }
@@ -231,8 +240,7 @@ impl<'a> Pass<'_, 'a> {
             };
             let base = &Binding { target, cutoff: None, named: None };
             let change = Change::new(selection, mark, event, |_, _| Some(true));
-            let bindings = Bindings { base, before: base, after: base };
-            self.judge(index, selection, change.as_slice(), bindings, &mut Exceptions::default())?;
+            self.judge_bound(index, selection, change, base)?;
         }
         Some(())
     }
@@ -287,8 +295,11 @@ impl<'a> Pass<'_, 'a> {
     /// Puts the items from `first` on in the order of their times. Each selection has listed its own in that order.
     #[inline]
     pub fn sort_from(&mut self, first: usize) {
-        let entries = &self.window.entries;
-        let time = |item: &Item| entries.get(item.entry as usize).map_or(Time::END, Entry::time);
+        let (entries, updates) = (&self.window.entries, self.updates);
+        let time = |&Item { entry, .. }: &Item| match entries.get(entry as usize) {
+            Some(entry) => entry.time(),
+            None => updates.get(entry as usize - entries.len()).map_or(Time::END, |it| Time::of(it.event)),
+        };
         self.sheet.items[first..].sort_by_key(time);
     }
 

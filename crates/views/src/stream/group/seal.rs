@@ -1,12 +1,11 @@
-//! Seals a member's token without its stream. Only its positions, its centre and its entangled zones change while it is parked.
+//! Seals a member's token without its stream. Only its positions, its anchors' points and its entangled zones change while it is parked.
 
-use super::super::follow::{Anchor, Whereabouts};
 use super::super::sealer::{Sealer, TokenKeys};
 use super::super::token::{Horizons, QueryState, SEAL_LASTS, ShardState};
-use super::member::Shards;
+use super::member::ShardBits;
 use super::{Group, Member};
 use crate::stream::token::LastSeal;
-use zonedb_model::Stamp;
+use zonedb_model::{ShardId, Stamp};
 
 /// What a member's last seal is good for.
 pub(super) struct Seal {
@@ -15,7 +14,7 @@ pub(super) struct Seal {
     /// The id of its keys, unless it is out of date.
     keys: Option<u32>,
     /// A bit for each shard that it calls entangled.
-    entangled: u8,
+    entangled: ShardBits,
     /// Whether a group has made it.
     is_renewed: bool,
     /// It is set if `keys` is.
@@ -23,24 +22,26 @@ pub(super) struct Seal {
 }
 
 impl LastSeal {
-    pub(super) fn take_back(&mut self, seal: Seal, shards: Shards) {
+    pub(super) fn take_back(&mut self, seal: Seal, shards: &[ShardId]) {
         self.query_state = seal.queries;
         if seal.is_renewed {
             (self.id, self.horizons, self.is_dated) = (seal.id, seal.horizons, true);
             let entangled = shards.iter().enumerate().filter(|(index, _)| seal.entangled >> index & 1 == 1);
-            self.entangled = entangled.map(|(_, shard)| shard).collect();
+            self.entangled = entangled.map(|(_, shard)| *shard).collect();
         }
     }
 
     pub(super) fn lend(
         &mut self,
-        shards: Shards,
+        shards: &[ShardId],
         keys: &TokenKeys,
         encode: impl FnOnce() -> QueryState,
     ) -> Seal {
-        let bits =
-            shards.iter().enumerate().map(|(index, it)| u8::from(self.entangled.contains(&it)) << index);
-        let entangled: u8 = bits.sum();
+        let bits = shards
+            .iter()
+            .enumerate()
+            .map(|(index, it)| ShardBits::from(self.entangled.contains(it)) << index);
+        let entangled: ShardBits = bits.sum();
         let is_good =
             self.sealed_with == Some(keys.id) && entangled.count_ones() as usize == self.entangled.len();
         Seal {
@@ -83,20 +84,14 @@ impl Group<'_> {
     pub fn seal(&self, member: &mut Member, sealer: &Sealer) -> Vec<u8> {
         let (entangled, grid) = (self.transits.entangled_with(member), self.mirrors.grid());
         let mut horizons = Horizons::default();
-        for shard in member.shards.iter() {
+        for &shard in &member.shards {
             horizons.raise(shard, grid, Stamp(self.latest.of(shard, grid).0 + SEAL_LASTS));
         }
-        let home = member.shards.iter().nth(member.home.into()).expect("it reads its anchor's zone");
         let state = ShardState {
             frontier: &self.cut.frontier,
             horizons,
             is_dated: true,
-            anchors: &[Anchor {
-                row: member.anchor,
-                whereabouts: Whereabouts::Held(home),
-                point: Some(member.centre),
-                room: member.room,
-            }],
+            anchors: &member.anchors(),
             entangled: (0..self.cut.frontier.len()).map(|index| entangled >> index & 1 == 1).collect(),
         };
         let seal = &mut member.seal;

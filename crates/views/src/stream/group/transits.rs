@@ -2,7 +2,7 @@
 
 use super::super::cut::Cut;
 use super::super::leaving::TRANSITS_MAX;
-use super::member::Member;
+use super::member::{Member, ShardBits};
 use super::shape::{Form, Kind};
 use crate::mirror::{Room, on_plane};
 use zonedb_model::{Place, Row};
@@ -10,9 +10,9 @@ use zonedb_model::{Place, Row};
 pub struct Transits<'a> {
     /// The rows on their way between the cut's zones, each with the bit of the zone that it has left. A place in the group's
     /// own room is given as its point on the plane of rooms.
-    rows: Vec<(u8, Place, &'a Row)>,
+    rows: Vec<(ShardBits, Place, &'a Row)>,
     /// A bit for each zone that has too many to look at.
-    crowded: u8,
+    crowded: ShardBits,
 }
 
 impl<'a> Transits<'a> {
@@ -29,14 +29,19 @@ impl<'a> Transits<'a> {
                 place => place,
             };
             rows.extend(awaited.map(|it| (1 << zone, place(&it.row), &it.row)));
-            crowded |= u8::from(all.next().is_some()) << zone;
+            crowded |= ShardBits::from(all.next().is_some()) << zone;
         }
         Self { rows, crowded }
     }
 
     /// A bit for each entangled zone.
     #[inline]
-    pub fn entangled_with(&self, member: &Member) -> u8 {
+    pub fn entangled_with(&self, member: &Member) -> ShardBits {
+        if self.rows.is_empty() { self.crowded } else { self.find_entangled(member) }
+    }
+
+    #[inline(never)]
+    fn find_entangled(&self, member: &Member) -> ShardBits {
         let may_show = |place: Place, row: &Row, Form { selection, kind }: &Form| match (*kind, place) {
             (Kind::Owned, Place::With(owner)) => owner == member.anchor,
             (Kind::Circle(radius) | Kind::Nearest(radius), Place::At(point)) => {
@@ -51,9 +56,11 @@ impl<'a> Transits<'a> {
             }
             _ => false,
         };
-        let forms = || member.shape.queries.iter().flat_map(|(_, forms)| forms);
-        let shown =
-            self.rows.iter().filter(|(_, place, row)| forms().any(|form| may_show(*place, row, form)));
+        let bound = || member.shape.bound_selections().zip(member.others.iter().flat_map(|it| &it.bindings));
+        let shown = self.rows.iter().filter(|(_, place, row)| {
+            member.shape.forms().any(|form| may_show(*place, row, form))
+                || bound().any(|(selection, binding)| binding.may_show(selection, row, &member.shape.grid))
+        });
         shown.fold(self.crowded, |all, (zone, ..)| all | zone)
     }
 }

@@ -5,7 +5,6 @@ use super::super::cut::Cut;
 use super::super::nearest::Rim;
 use super::super::reader::Time;
 use super::super::section::Change;
-use super::member::{Positions, SHARDS_MAX};
 use super::walls::mask_other_rooms;
 use crate::Limits;
 use crate::mirror::{Event, Kind, Mark, PLANE, Packed, Spot, Watch};
@@ -13,16 +12,20 @@ use crate::plan::Selection;
 use crate::ring::{Points, Sieve, Sifted, bits, lowest};
 use crate::work::{Step, Work};
 use fearless_simd::{Level, dispatch};
+use smallvec::SmallVec;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 use zonedb_model::planted::Bug;
-use zonedb_model::{Grid, Point, Rect, RowId, ShardId, Stamp, TableId};
+use zonedb_model::{Grid, Point, Position, Rect, RowId, ShardId, Stamp, TableId};
 
 const USUAL_ENTRIES: usize = 256;
 /// The ends of a transaction with more entries are searched for.
 const SHORT_TRANSACTION: usize = 8;
 /// Ends a chain.
 const END: u32 = u32::MAX;
+
+/// The number of a change for each of a cut's shards.
+pub type Numbers = SmallVec<[usize; 12]>;
 
 /// One change.
 #[derive(Clone, Copy)]
@@ -116,7 +119,7 @@ pub struct Window<'a> {
     pub watch: Watch,
     world: Rect,
     /// For each zone, the number of the first change after its start.
-    firsts: [usize; SHARDS_MAX],
+    firsts: Numbers,
     pub entries: Vec<Entry<'a>>,
     index: &'a mut Index,
     work: &'a Work,
@@ -127,14 +130,14 @@ impl<'a> Window<'a> {
     pub fn new(
         (index, masked): (&'a mut Index, &'a mut Vec<(usize, Mark)>),
         cut: &Cut<'a>,
-        start: &Positions,
+        start: &[Position],
         watch: Watch,
         grid: &Grid,
         limits: Limits,
     ) -> Option<Self> {
         let (world, work) = (if watch.room.is_some() { PLANE } else { grid.world() }, cut.work);
-        let (watch, mut firsts) = (Watch { area: watch.area.within(world), ..watch }, [0; SHARDS_MAX]);
-        let [mut entries, mut later] = [(); 2].map(|()| Vec::with_capacity(USUAL_ENTRIES));
+        let (watch, mut firsts) = (Watch { area: watch.area.within(world), ..watch }, Numbers::new());
+        let (mut entries, mut later) = (Vec::new(), Vec::new());
         for (zone, (mirror, end)) in
             cut.iter().enumerate().filter(|(_, (it, _))| it.shard != grid.shared_shard())
         {
@@ -142,11 +145,16 @@ impl<'a> Window<'a> {
             if numbers.len() > STRIDE_TIMES_LIMIT * limits.changes_a_frame {
                 return None;
             }
+            let first = numbers.start;
+            firsts.push(first);
+            if numbers.is_empty() {
+                continue;
+            }
             work.add(Step::Point, 2 * numbers.len());
-            firsts[zone] = numbers.start;
             let run = if entries.is_empty() { &mut entries } else { &mut later };
+            run.reserve(USUAL_ENTRIES);
             mirror.history.visit_watched(numbers, &watch, |number, mark, event| {
-                let offset = (number - firsts[zone]) as u32;
+                let offset = (number - first) as u32;
                 run.push(Entry {
                     mark,
                     event,
@@ -172,19 +180,19 @@ impl<'a> Window<'a> {
     }
 
     /// The first entry whose number is at least its zone's in `numbers`, if all that follow it are such too.
-    pub fn first_from(&self, numbers: &[usize; SHARDS_MAX]) -> Option<usize> {
+    pub fn first_from(&self, numbers: &[usize]) -> Option<usize> {
         let is_later = |entry: &Entry| self.is_from(entry, numbers);
         let first = self.entries.iter().position(is_later).unwrap_or(self.len());
         self.entries[first..].iter().all(is_later).then_some(first)
     }
 
     /// The same, where it is known that all the later entries come after all the others.
-    pub fn search_first(&self, numbers: &[usize; SHARDS_MAX]) -> usize {
+    pub fn search_first(&self, numbers: &[usize]) -> usize {
         self.entries.partition_point(|entry| !self.is_from(entry, numbers))
     }
 
     #[inline(always)]
-    fn is_from(&self, &Entry { zone, offset, .. }: &Entry, numbers: &[usize; SHARDS_MAX]) -> bool {
+    fn is_from(&self, &Entry { zone, offset, .. }: &Entry, numbers: &[usize]) -> bool {
         self.firsts[usize::from(zone)] + offset as usize >= numbers[usize::from(zone)]
     }
 
