@@ -161,7 +161,6 @@ impl Walk {
                         self.find_owned_rows(cx);
                         return Ok(());
                     }
-                    self.has_stepped = true;
                     let only_ranks = disturbed.is_some()
                         && matches!(self.binding.target, Target::Area(_) | Target::Shared);
                     let phase = if only_ranks { Phase::Ranking(None) } else { Phase::Binding };
@@ -172,6 +171,10 @@ impl Walk {
                 self.step = Some(step.into());
                 return Err(stop);
             }
+            // The step of a row whose columns it reads may change nothing, and its client must not learn of that.
+            self.has_stepped |= step.before != self.binding
+                || step.before.filters_otherwise_than(&self.binding)
+                || !self.joined.is_empty();
             self.cursor = step.time;
             cx.reader.request.check_budget()?;
         }
