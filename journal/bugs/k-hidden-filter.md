@@ -1,20 +1,28 @@
 # k-hidden-filter: A filter with a client's argument reveals a hidden column
 
-**Status:** open
+**Status:** fixed
 **Class:** security hole
 
 ## How it showed
 
-A reviewer of the documents and the code (a model) listed it. A client finds the value by asking with different arguments. A null argument also switches a filter off. The manual only warns of the first.
+A reviewer of the documents and the code (a model) listed it. A client finds the value by asking with different arguments. A null argument also switches a filter off. The manual only warned of the first.
 
 ## Cause
 
-A publish accepts any filter.
+A publish accepted any filter.
 
-## A fix to try
+## Fix
 
-Refuse a client's argument in a filter on a hidden column, unless the query marks it as intended.
+A publish refuses a filter on a column that one of its tables hides, if the value is an argument, or a column of a row that an argument leads to. No null argument can then switch such a filter off. Stored games load as before.
+
+No mark for an intended filter is needed: the query shows the column instead. With `==`, as for an invitation's code, the client then sees only the value that it gave.
+
+An area that a client chooses still tells it where rows are, even if their position is hidden. To refuse that would refuse every list of who is in a given place, whose purpose is to tell just that. The manual says so.
+
+## Cost
+
+Such a game must change its query before its next publish. The audit's random queries now show the columns that they filter.
 
 ## Test
 
-[`k/hidden_filter.py`](../../testing/known-bugs/k/hidden_filter.py) is expected to fail.
+`no_argument_decides_a_filter_on_a_hidden_column` in `crates/script/tests/logic/declarations.rs`. It was not run without the fix. The script that showed the bug failed without it, and holds unchanged.

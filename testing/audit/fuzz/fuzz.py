@@ -144,6 +144,8 @@ def make_select(index, kind, free):
         by in VALUES and chance(0.4)
     ):
         s["filters"].append((c, pick(["==", "!="] if c == "grade" else ["==", "==", "!=", "<", "<=", ">", ">="])))
+        # A filter with an argument may not be on a hidden column.
+        s["hidden"] = {t: [other for other in hidden if other != c] for t, hidden in s["hidden"].items()}
     return s
 
 

@@ -47,6 +47,35 @@ fn nonsense_is_refused() {
     }
 }
 
+/// Bug k-hidden-filter.
+#[test]
+fn no_argument_decides_a_filter_on_a_hidden_column() {
+    let game = |select: &str| {
+        let text = format!(
+            "export const pet = table({{ id: t.key(), level: t.u8(), pal: t.key() }});
+            export const x = query({{ n: t.u8(), list: t.list(t.u8()), who: t.key() }}, (q, a) => q.from{select}.keys(1));"
+        );
+        compile(&text, None)
+    };
+    for select in [
+        "(pet.without('level')).where('level', '>=', a.n)",
+        "(pet.with('pal')).where('level', 'in', a.list)",
+        "(hero, pet.with('pal')).where('level', '==', a.n)",
+        "(pet.with('pal')).whereAny(['pal', '==', 1], ['level', '==', a.n])",
+        "(pet.with('pal')).where('level', '<', q.row(pet, q.row(pet, a.who).pal).level)",
+    ] {
+        assert_says(game(select), &["hidden column `pet.level`", "show that column"]);
+    }
+    for select in [
+        "(pet.with('level')).where('level', '>=', a.n)",
+        "(pet.with('level')).where('pal', '==', q.caller)",
+        "(pet.with('pal')).where('level', '>=', 3)",
+        "(pet.with('pal')).where('level', '==', q.row(pet, q.caller).level)",
+    ] {
+        game(select).unwrap();
+    }
+}
+
 const PET: &str =
     "export const pet = table({ id: t.key(), age: t.u16(), fur: t.string().default('brown') });";
 
