@@ -10,9 +10,9 @@ scrape_configs:
   - job_name: zonedb-node # --http
     static_configs:
       - targets: ["10.0.0.1:17500", "10.0.0.2:17500", "10.0.0.3:17500"]
-  - job_name: zonedb-gateway # --listen
+  - job_name: zonedb-gateway # --metrics
     static_configs:
-      - targets: ["10.0.0.1:7400", "10.0.0.2:7400", "10.0.0.3:7400"]
+      - targets: ["10.0.0.1:7401", "10.0.0.2:7401", "10.0.0.3:7401"]
   - job_name: zonedb-edge # --metrics
     static_configs:
       - targets: ["10.0.1.1:7421", "10.0.1.2:7421"]

@@ -14,7 +14,7 @@ The header was read from every peer.
 
 ## Fix
 
-The header is taken only from a `--trusted-proxy`, and other peers' connections are closed. Only a server that listens on loopback may go without that list. A gateway that players reach directly [still serves them `/metrics`](k-open-port.md).
+The header is taken only from a `--trusted-proxy`, and other peers' connections are closed. Only a server that listens on loopback may go without that list. The metrics at the players' port were [the other half](k-open-port.md).
 
 ## Cost
 

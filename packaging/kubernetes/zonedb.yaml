@@ -151,6 +151,7 @@ spec:
             - gateway
             - --listen=$(POD_IP):7400
             - --edge-listen=$(POD_IP):7410
+            - --metrics=$(POD_IP):7401
             - --threads=2
           envFrom:
             - configMapRef: { name: zonedb }
@@ -160,6 +161,7 @@ spec:
           ports:
             - { name: edges, containerPort: 7410 }
             - { name: http, containerPort: 7400 }
+            - { name: metrics, containerPort: 7401 }
           readinessProbe: { httpGet: { path: /ready, port: http }, periodSeconds: 1 }
           livenessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 5, failureThreshold: 6 }
           resources:

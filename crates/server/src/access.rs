@@ -2,6 +2,9 @@
 
 use crate::secrets::{Secrets, SecretsFile, or_flag};
 use anyhow::{Context, Result, ensure};
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
+use ring::digest::{SHA256, digest};
 use ring::hmac;
 use std::net::SocketAddr;
 use zonedb_format::Peer;
@@ -59,6 +62,16 @@ impl Access {
     /// The admin tokens that are in force now.
     pub fn admin_tokens(&self) -> Vec<String> {
         self.admin_tokens_in(&self.secrets_file.current())
+    }
+
+    /// Whether an HTTP request bears one of them.
+    pub(crate) fn is_admin(&self, headers: &HeaderMap) -> bool {
+        let given = headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        // Digests, so that how long a comparison takes says nothing about the token.
+        let same = |a: &[u8], b: &[u8]| digest(&SHA256, a).as_ref() == digest(&SHA256, b).as_ref();
+        let is_given =
+            |token: &String| !token.is_empty() && given.is_some_and(|it| same(it, token.as_bytes()));
+        self.admin_tokens().iter().any(is_given)
     }
 
     /// The admin tokens, given what the secrets file holds.

@@ -3,12 +3,14 @@
 //! They may be answered on any thread. A process's loop calls `set_ready` several times a second, and a process
 //! whose loop has stopped doing so is neither healthy nor ready.
 
+use anyhow::Context;
 use axum::Router;
 use axum::http::StatusCode;
 use axum::routing::get;
 use prometheus::core::Collector;
 use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder, proto};
 use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use zonedb_model::Spans;
@@ -111,12 +113,26 @@ impl Monitor {
         self.state().on_demand.insert(key, Arc::new(make));
     }
 
+    /// For a port that only operators reach.
     pub fn routes(&self) -> Router {
-        let (metrics, ready, health) = (self.clone(), self.clone(), self.clone());
+        let metrics = self.clone();
+        self.health_routes().route("/metrics", get(async move || metrics.text()))
+    }
+
+    /// Serves those at the address of `--metrics`.
+    pub async fn listen(&self, address: SocketAddr) -> anyhow::Result<()> {
+        let listener = tokio::net::TcpListener::bind(address).await;
+        let listener = listener.with_context(|| format!("cannot listen on {address}, for --metrics"))?;
+        tracing::info!(address = %listener.local_addr()?, "serving metrics");
+        tokio::spawn(crate::sockets::serve_health_checks(listener, self.routes()));
+        Ok(())
+    }
+
+    pub fn health_routes(&self) -> Router {
+        let (ready, health) = (self.clone(), self.clone());
         Router::new()
             .route("/health", get(async move || answer(health.health(), "alive")))
             .route("/ready", get(async move || ready.readiness()))
-            .route("/metrics", get(async move || metrics.text()))
     }
 
     pub fn readiness(&self) -> (StatusCode, String) {

@@ -18,7 +18,7 @@ use crate::signals::Stop;
 use crate::sockets::{self, Inlet, Listener, Sockets};
 use crate::switches::Switches;
 use crate::workers::{self, Port};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clients::Clients;
 use driver::{Driver, Hub};
 use metrics::Metrics;
@@ -77,10 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
         (EdgeId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
     crate::memory::watch(monitor.clone())?;
     if let Some(address) = args.metrics {
-        let listener = tokio::net::TcpListener::bind(address).await;
-        let listener = listener.with_context(|| format!("cannot listen on {address}, for --metrics"))?;
-        tracing::info!(address = %listener.local_addr()?, "serving metrics");
-        tokio::spawn(crate::sockets::serve_health_checks(listener, monitor.routes()));
+        monitor.listen(address).await?;
     }
     args.secrets_file.follow(monitor.clone(), Uses::All, check_secrets)?;
     let (listener, inlets) = Listener::start(args.sockets, threads, &tickets, |url| args.page.routes(url))?;

@@ -8,6 +8,7 @@ mod driver;
 mod http_calls;
 mod links;
 mod metrics;
+mod monitoring;
 mod recorder;
 mod sign_in;
 
@@ -60,6 +61,10 @@ pub struct Args {
     /// Where they reach that port [default: --edge-listen, or the host of --url if that is 0.0.0.0].
     #[arg(long, env = "ZONEDB_EDGE_ADVERTISE", value_name = "HOST:PORT")]
     edge_advertise: Option<String>,
+    /// A private address at which to serve /metrics, /health and /ready. At --listen, /metrics needs the admin token,
+    /// unless this is left out and no other machine can reach the gateway.
+    #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     edge_secret: EdgeSecret,
     /// The longest that a change waits for its frame while the gateway keeps up [default: 72, or --shortest-tick if that is more].
@@ -127,6 +132,9 @@ pub async fn run(args: Args) -> Result<()> {
     let (id, clock, monitor) =
         (GatewayId::from_random(zonedb_net::random()), Clock::start(), Monitor::default());
     crate::memory::watch(monitor.clone())?;
+    if let Some(address) = args.metrics {
+        monitor.listen(address).await?;
+    }
     let (access, edge_secret) = (args.access.clone(), args.edge_secret.clone());
     let file = access.secrets_file.current();
     // TLS tickets keep their keys until the process ends.
@@ -148,7 +156,12 @@ pub async fn run(args: Args) -> Result<()> {
     follow_secrets(access, edge_secret, (edge_address, is_public), authenticator, &monitor)?;
     let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
     let routes = |url: &str| {
-        monitor.routes().merge(call_route).merge(crate::site::routes(args.site, &args.access, url))
+        let is_local = public_address.is_none() && args.metrics.is_none();
+        monitoring::routes(&monitor, &args.access, is_local).merge(call_route).merge(crate::site::routes(
+            args.site,
+            &args.access,
+            url,
+        ))
     };
     let (listener, inlets) = Listener::start(args.sockets, threads, &ticket_secret(secret), routes)?;
     let (address, url) = (listener.address(), listener.url().to_owned());

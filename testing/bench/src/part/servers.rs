@@ -28,6 +28,8 @@ pub struct ServerWatch {
     instances: Vec<Instance>,
     /// For a gateway that takes clients with TLS, and so serves its metrics with TLS too.
     connector: Option<TlsConnector>,
+    /// A gateway that other machines can reach serves its metrics only with this.
+    admin_token: String,
     /// When the metrics have yet to be read, in seconds from time 0. The report takes only those after the warm-up.
     readings_due: Vec<f64>,
     warmup: f64,
@@ -46,6 +48,7 @@ impl ServerWatch {
             footprints: instances.iter().map(Footprint::of_server).collect(),
             instances,
             connector: config.map(|config| Arc::new(config).into()),
+            admin_token: cluster.secrets.admin_token.clone(),
             readings_due: reading_times(plan),
             warmup: plan.workload.warmup,
             deaths: Vec::new(),
@@ -89,8 +92,11 @@ impl ServerWatch {
         let (address, is_secure) = instance.metrics_address();
         let socket = TcpStream::connect(address).await?;
         match self.connector.as_ref().filter(|_| is_secure) {
-            Some(connector) => get_metrics(connector.connect(SERVER_NAME.try_into()?, socket).await?).await,
-            None => get_metrics(socket).await,
+            Some(connector) => {
+                get_metrics(connector.connect(SERVER_NAME.try_into()?, socket).await?, &self.admin_token)
+                    .await
+            }
+            None => get_metrics(socket, &self.admin_token).await,
         }
     }
 }
@@ -112,8 +118,10 @@ fn append_reading(path: &Path, at: f64, page: &str, footprint: &Footprint) -> Re
     Ok(std::io::Write::write_all(&mut file, format!("{line}\n").as_bytes())?)
 }
 
-async fn get_metrics(mut socket: impl AsyncRead + AsyncWrite + Unpin) -> Result<String> {
-    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+async fn get_metrics(mut socket: impl AsyncRead + AsyncWrite + Unpin, admin_token: &str) -> Result<String> {
+    socket
+        .write_all(format!("GET /metrics HTTP/1.0\r\nAuthorization: Bearer {admin_token}\r\n\r\n").as_bytes())
+        .await?;
     socket.flush().await?;
     let mut page = Vec::new();
     // A server may close without TLS's own farewell, which is an error only if the page is missing.

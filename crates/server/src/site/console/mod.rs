@@ -7,12 +7,10 @@ use crate::status::Summary;
 use crate::status::functions::{SortBy, Top};
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ring::digest::{SHA256, digest};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -76,14 +74,9 @@ pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
 }
 
 async fn admit(State(console): State<Arc<Console>>, request: Request, next: Next) -> Response {
-    let given =
-        request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    // Digests, so that how long a comparison takes says nothing about the token.
-    let same = |a: &[u8], b: &[u8]| digest(&SHA256, a).as_ref() == digest(&SHA256, b).as_ref();
-    let tokens = console.access.admin_tokens();
-    if tokens.iter().all(String::is_empty) {
+    if console.access.admin_tokens().iter().all(String::is_empty) {
         (StatusCode::FORBIDDEN, "start this gateway with --admin-token to use its console").into_response()
-    } else if given.is_some_and(|given| tokens.iter().any(|token| same(given, token.as_bytes()))) {
+    } else if console.access.is_admin(request.headers()) {
         next.run(request).await
     } else {
         (StatusCode::UNAUTHORIZED, "the console needs the cluster's admin token").into_response()

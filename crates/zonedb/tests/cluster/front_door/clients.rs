@@ -81,7 +81,7 @@ async fn over_tls_too_and_only_with_a_trusted_certificate() {
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
     let mut stream = connector.connect("127.0.0.1".try_into().unwrap(), socket).await.unwrap();
     let mut response = String::new();
-    stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: gateway\r\n\r\n").await.unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
     stream.read_to_string(&mut response).await.unwrap();
     assert!(response.starts_with("HTTP/1.1 200") && response.contains("zonedb_gateway_frames_total"));
 }

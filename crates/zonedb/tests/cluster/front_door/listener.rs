@@ -2,7 +2,7 @@
 
 use super::Bystander;
 use super::tls::{Identity, secure};
-use crate::harness::{Cluster, PATIENCE, Process, Shape, eventually};
+use crate::harness::{ADMIN_TOKEN, Cluster, PATIENCE, Process, Shape, eventually, get_with};
 use std::time::Instant;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -65,6 +65,39 @@ async fn start_another(cluster: &mut Cluster, flags: &[&str]) -> Process {
     gateway.start();
     gateway.wait_for_log("listening on").await;
     gateway
+}
+
+/// Bug k-open-port.
+#[tokio::test]
+async fn players_cannot_read_a_gateways_metrics() {
+    let mut cluster = Cluster::start(Shape::default()).await;
+    let status = async |address, headers: &str| {
+        eventually("the gateway to answer", async || get_with(address, "/metrics", headers).await).await.0
+    };
+    let (local, token) = (cluster.gateways[0].address, format!("Authorization: Bearer {ADMIN_TOKEN}\r\n"));
+    assert_eq!(status(local, "").await, 200);
+    for proxys in ["X-Forwarded-For: 10.0.0.1\r\n", "Forwarded: for=10.0.0.1\r\n", "X-Real-IP: 10.0.0.1\r\n"]
+    {
+        assert_eq!(status(local, proxys).await, 403);
+    }
+    assert_eq!(
+        ask(&mut dial(&cluster.gateways[0], b"").await, "/metrics", "").await,
+        Some(403),
+        "another host's name"
+    );
+
+    for public in ["--trusted-proxy=127.0.0.1", "--url=wss://play.example.com"] {
+        let gateway = start_another(&mut cluster, &[public, "--guests=on"]).await;
+        for (headers, expected) in [("", 403), ("Authorization: Bearer guess\r\n", 403), (&token, 200)] {
+            assert_eq!(status(gateway.address, headers).await, expected, "{public} {headers}");
+        }
+        assert_eq!(gateway.get("/health").await.unwrap().0, 200);
+    }
+
+    let gateway = cluster.add_gateway();
+    gateway.set("--metrics", gateway.private);
+    gateway.start();
+    assert_eq!([status(gateway.private, "").await, status(gateway.address, "").await], [200, 403]);
 }
 
 #[tokio::test]
