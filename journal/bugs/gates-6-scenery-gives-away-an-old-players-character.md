@@ -1,6 +1,6 @@
 # gates-6: Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer`
 
-**Status:** open
+**Status:** fixed
 
 **Class:** security hole
 
@@ -17,12 +17,14 @@ An independent tester of the newest fixes (a model) found it on real processes. 
 
 ## Fix
 
-The flag has gone. A key whose issuer the operator has named with `zonedb load --subjects` is safe: the tester's scene, with that command in place of the flag, has its load refused. A stranger's sign-in no longer gets a key that has rows and no claim ([the design](../whose-key.md)), but a reservation by `--accounts keep` still does. The load would have to ask each key's home for rows before it reserves any, and list the keys for the operator to decide. That has not been tried.
+The flag has gone. A key whose issuer the operator has named with `zonedb load --subjects` is safe: the tester's scene, with that command in place of the flag, has its load refused. A stranger's sign-in no longer gets a key that has rows and no claim ([the design](../whose-key.md)).
+
+A load with `--accounts keep` now goes by the same rule. Before it reserves anything, it looks for a player's row under each unclaimed key, and is refused with those keys. It does not guess, as the fix that [kits-4](kits-4-scenery-drops-a-players-claim.md) undid did: scenery does not count, and the operator decides. A move is exempt, since its world has only the export's rows.
 
 ## Test
 
-`a_load_reserves_no_key_that_has_rows_for_an_account_that_it_only_names` in `crates/zonedb/tests/cluster/identities.rs` is expected to fail.
+`a_load_reserves_no_key_that_has_rows_for_an_account_that_it_only_names` in `crates/zonedb/tests/cluster/identities.rs`. It was seen to fail without the fix.
 
 ## Cost
 
-None.
+Outside a move, such a load makes one more request for each account, and one for each of the players' tables if the account is unknown. An operator whose two worlds do share those players must list them first, or run `zonedb sole-issuer`.

@@ -37,6 +37,7 @@ mod shard;
 mod restore;
 
 pub use admin::loads::check_timers;
+pub use admin::registry::players_tables;
 pub use limits::Limits;
 pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;

@@ -17,10 +17,10 @@ use zonedb_format::registry::{
 };
 use zonedb_model::named_keys::keys_in_fields;
 use zonedb_model::schema::Table;
-use zonedb_model::{Grid, Key, NewRow, Phase};
+use zonedb_model::{Grid, Key, NewRow, Phase, RowId};
 use zonedb_operator::Operator;
 use zonedb_server::gateway::{account_fingerprint, key_of_subject, nameless_fingerprint};
-use zonedb_shard::Shard;
+use zonedb_shard::{Shard, players_tables};
 
 /// In an export's folder. No table's file has this ending.
 pub const CLAIMS_FILE: &str = "claims.ndjson";
@@ -28,6 +28,7 @@ pub const CLAIMS_FILE: &str = "claims.ndjson";
 pub const ONLY_CLAIMED: &str = "no row was loaded, but keys may be reserved for the file's accounts. Run this again \
     to finish, or give up all the export's accounts by loading its claims.ndjson with --accounts release";
 const CLAIMS_AT_ONCE: usize = 256;
+const KEYS_SHOWN: usize = 20;
 
 /// What becomes of the accounts that a file names.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -100,6 +101,8 @@ pub struct Claims {
     named: BTreeSet<Key>,
     /// Whether `zonedb sole-issuer` had been run in the exported world.
     has_sole_issuer: bool,
+    /// The operator has listed these keys as the accounts', whatever rows they have.
+    is_listed: bool,
     /// What `check` was told.
     accounts: Option<Accounts>,
 }
@@ -130,7 +133,7 @@ impl Claims {
 
     /// The claims of the subjects in a text, which has one on each line, to their first keys.
     pub fn of_subjects(text: impl BufRead, issuer: Option<&str>) -> Result<Self> {
-        let mut claims = Self::default();
+        let mut claims = Self { is_listed: true, ..Self::default() };
         for (number, subject) in (1..).zip(text.lines()) {
             let subject = subject.with_context(|| format!("line {number}"))?;
             let (key, claimant) = key_of_subject(&subject);
@@ -240,6 +243,43 @@ impl Claims {
             "these rows have or name the keys of {unknown} accounts that this world does not know. If it has the same \
              issuers as the exported world, give --accounts keep. If it has others, give --accounts drop, and its own \
              users get those keys"
+        );
+        if unknown > 0 && !self.is_listed {
+            self.check_players(operator).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if an account would get a player's row that this world has under an unclaimed key, as no sign-in could.
+    async fn check_players(&self, operator: &Operator) -> Result<()> {
+        let (map, read) = (&operator.latest_map().await?, RegistryAction::Read);
+        // A moving world's rows are the exported world's, and `sole-issuer` has opened every key.
+        if zonedb_script::phase_of(&map.game) == Phase::Moving
+            || operator.ask_registry(map, SOLE_ISSUER, ClaimKind::Subject, read).await?.is_some()
+        {
+            return Ok(());
+        }
+        let tables = &BTreeSet::from_iter(players_tables(&map.game.schema));
+        let if_in_use = async |key: Key| {
+            if operator.ask_registry(map, key, ClaimKind::Account, read).await?.is_none() {
+                for table in tables {
+                    if operator.locate(RowId::new(*table, key)).await?.is_some() {
+                        return anyhow::Ok(Some(key));
+                    }
+                }
+            }
+            Ok(None)
+        };
+        let keys = self.by_key.iter().filter(|(_, claim)| claim.account.is_some()).map(|(key, _)| *key);
+        let found = stream::iter(keys.map(if_in_use)).buffer_unordered(CLAIMS_AT_ONCE);
+        let in_use: BTreeSet<_> = found.try_filter_map(async |key| Ok(key)).try_collect().await?;
+        let first = Vec::from_iter(in_use.iter().take(KEYS_SHOWN).map(Key::to_string)).join(", ");
+        ensure!(
+            in_use.is_empty(),
+            "the exported world's accounts would get the players that this world has under {} unclaimed keys, such as \
+             {first}. Say whose those are first, with `zonedb load --subjects FILE --issuer ISSUER` or `zonedb \
+             sole-issuer`, or give --accounts drop",
+            in_use.len()
         );
         Ok(())
     }

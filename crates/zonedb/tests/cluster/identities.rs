@@ -405,9 +405,8 @@ async fn load_player(world: &Cluster, id: u64) {
     assert!(loaded.status.success(), "{loaded:?}");
 }
 
-/// The bug gates-6 is open. The live world's player 7 has a row and no issuer on record, and staging's 7 is a stranger.
+/// The bug gates-6. The live world's player 7 has a row and no issuer on record, and staging's 7 is a stranger.
 #[tokio::test]
-#[should_panic(expected = "the stranger has the live player's key")]
 async fn a_load_reserves_no_key_that_has_rows_for_an_account_that_it_only_names() {
     let _turn = crate::harness::take_turn().await;
     let (staging, live) = tokio::join!(with_two_issuers(), with_two_issuers());
@@ -416,10 +415,18 @@ async fn a_load_reserves_no_key_that_has_rows_for_an_account_that_it_only_names(
     load_player(&live, 7).await;
     assert!(staging.cli(&["export", "rows", "--tables", "plaque"]).await.status.success());
     let file = staging.folder().join("rows/plaque.jsonl").display().to_string();
-    live.cli(&["load", &file, "--accounts", "keep"]).await;
+    for file in [&file, &file.replace("plaque.jsonl", "claims.ndjson")] {
+        let refusal =
+            String::from_utf8(live.cli(&["load", file, "--accounts", "keep"]).await.stderr).unwrap();
+        assert!(refusal.contains("under 1 unclaimed keys, such as 7."), "{refusal}");
+    }
+    assert_eq!(sign_in(&live.gateways[0], &jwt_of("b", "7")).await, Err(ErrorCode::Forbidden));
+
+    std::fs::write(live.folder().join("subjects"), "7\n").unwrap();
+    assert!(live.cli(&["load", "--subjects", "subjects", "--issuer", "b"]).await.status.success());
     assert!(
-        sign_in(&live.gateways[0], &jwt_of("b", "7")).await.is_err(),
-        "the stranger has the live player's key"
+        live.cli(&["load", &file, "--accounts", "keep"]).await.status.success(),
+        "the operator has said whose it is"
     );
 }
 
