@@ -1,6 +1,6 @@
 # k-ban: A player who is banned without a kick plays on
 
-**Status:** open
+**Status:** fixed
 **Class:** security hole
 
 ## How it showed
@@ -9,12 +9,16 @@ A reviewer of the documents and the code (a model) listed it. With no fault, the
 
 ## Cause
 
-`onAdmit` runs only at those times.
+`onAdmit` ran only at those times.
 
-## A fix to try
+## Fix
 
-Run `onAdmit` again when another caller's transaction changes what it read, and kick on a refusal.
+The gateway has the shard [recheck](../rechecks.md) each connection every three or four seconds. That sees whatever the hook reads: the player's rows, shared tables, the time and the connection's claims. Calls do nothing for it.
+
+## Cost
+
+In a game with `onAdmit`, each connection makes one more request in that time, which takes no commit. A slow hook is run less often. A hook that is meant for newcomers only now puts out those who are connected within seconds, where it did so at their next move.
 
 ## Test
 
-[`k/ban.py`](../../testing/known-bugs/k/ban.py) is expected to fail.
+`a_player_who_is_banned_without_a_kick_is_forbidden_within_five_seconds` in the gateway's `presence.rs`, `a_recheck_takes_a_transaction_only_to_refuse` in the shard's `throwing.rs`, and on real processes `a_connected_player_gets_a_mended_connect_hook_and_is_put_out_by_a_ban_without_a_kick` in `access.rs`. They were not run without the fix. The bug's old script also held without it, since its silent client lost its connection anyway. A copy that calls five times a second still committed 10 s after the ban without the fix, and was put out after 3.1 s with it.

@@ -212,7 +212,7 @@ pub struct Presence {
     /// An opening is declined from this time on, by the [`NodeClock`] of the node that it is sent to. Its gateway may by
     /// then have closed the lease, and would not do so again.
     pub expires: Option<NodeClock>,
-    /// For a closing: the gateway has no other connection of this player. For an opening, see `is_beside_verdict`.
+    /// For a closing: the gateway has no other connection of this player. For an opening, see `is_beside_verdict` and `is_recheck`.
     pub is_last: bool,
 }
 
@@ -224,9 +224,24 @@ impl Presence {
 
     /// Such news only keeps the lease open, and leaves `onConnect` to the verdict.
     pub fn is_beside_verdict(&self) -> bool {
-        self.online && self.is_last
+        self.online && self.is_last && !self.needs_admission
+    }
+
+    /// Makes it a recheck of a connection that is being served.
+    pub fn recheck(self) -> Self {
+        Self { needs_admission: true, is_last: true, ..self }
+    }
+
+    /// Such news runs `onAdmit` again, and an `onConnect` that has thrown. The outcome is a rejection, or the seconds until
+    /// the next recheck as a float, or null if none is needed. An arrival that needs no admission has the same outcomes.
+    /// Release 0.5 takes it for a renewal that runs `onAdmit`.
+    pub fn is_recheck(&self) -> bool {
+        self.online && self.is_last && self.needs_admission
     }
 }
+
+/// The least time between two rechecks of a connection. They are made in its upkeep, so they are three or four seconds apart.
+pub const RECHECK_PAUSE_MIN: std::time::Duration = std::time::Duration::from_millis(2500);
 
 /// A node's wall clock at its start, plus the time that its steady clock has counted since. It never jumps.
 pub type NodeClock = Timestamp;

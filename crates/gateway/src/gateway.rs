@@ -786,7 +786,9 @@ impl Gateway {
                 seat.on_answer(&mut self.cx, services, finished);
                 continue;
             }
-            if let Ask::Presence(news) = &finished.ask {
+            if let Ask::Presence(news) = &finished.ask
+                && !news.is_recheck()
+            {
                 self.presences.on_finished(finished.client, news, finished.is_done());
             }
             let (client, is_presence) = (finished.client, matches!(finished.ask, Ask::Presence(_)));

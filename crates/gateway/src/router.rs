@@ -651,7 +651,8 @@ impl Router {
             }
             Decline::Late(clock) => _ = cx.node_clocks.insert(node, (clock, cx.now)),
             // A crowd's verdicts take turns after a publish, and the calls that wait for one are not stuck.
-            Decline::Early if matches!(&dispatch.ask, Ask::Presence(news) if news.admitted.is_some()) => {
+            Decline::Early if matches!(&dispatch.ask, Ask::Presence(news) if news.admitted.is_some() && !news.is_recheck()) =>
+            {
                 route.into_iter().for_each(|route| route.answered = cx.now);
                 is_news = false;
             }
@@ -802,9 +803,13 @@ impl Router {
             // Any replica may repeat a first answer, which does not show that a writer is back.
             && sent != RowsSent::UnknownToFollower
         {
-            (route.unanswered_since, route.answered) = (None, cx.now);
-            self.shards_answered.get_mut(usize::from(shard.0)).into_iter().for_each(|it| *it = cx.now);
-            (route.misses, route.lacks_writer, route.led_before_answer) = (0, false, route.led_on.0);
+            (route.unanswered_since, route.misses) = (None, 0);
+            // A recheck is answered without a commit, and must not put off the refusal of a call that is stuck.
+            if !ask.arrival().is_some_and(|news| news.is_recheck()) {
+                self.shards_answered.get_mut(usize::from(shard.0)).into_iter().for_each(|it| *it = cx.now);
+                (route.answered, route.lacks_writer, route.led_before_answer) =
+                    (cx.now, false, route.led_on.0);
+            }
         }
         if let (None, Some(next)) = (previous, next) {
             let head = self.dispatch(next);

@@ -403,6 +403,8 @@ declare module "zonedb" {
    * that are gone mark nobody offline. So a publish that takes `onDisconnect` from its table must name it, and one that
    * takes only `onConnect` is refused.
    *
+   * If the hook throws, the player is let in, and the hook is tried again for as long as the player stays.
+   *
    * If the hook exceeds a limit of a run, none of the connection's calls to the player's row runs. A client that had
    * been welcomed stops after its second try, and reports the error. In a game with `onAdmit` the client is not
    * welcomed, and goes on trying.
@@ -433,7 +435,7 @@ declare module "zonedb" {
    *
    * It also runs for every move between gateways, and may run more than once for one connection. If the player's zone
    * does not answer a new connection within 1.5 s, the client is sent to another gateway, and in the end reconnects.
-   * Every publish runs it again for all who are connected.
+   * It runs again for all who are connected, at every publish and every few seconds.
    */
   export function onAdmit(table: AnyTable, run: (ctx: Context) => void): unknown;
   /** The claims of players' JWTs that `ctx.claim` may read. Export it under any name. */

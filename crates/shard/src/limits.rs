@@ -248,6 +248,12 @@ pub const LONG_REST_MIN: Duration = Duration::from_secs(30);
 
 pub const LONG_REST_MAX: Duration = Duration::from_secs(240);
 
+/// After a recheck, `onAdmit` rests for this many times as long as it took, for each of the zone's players.
+pub const RECHECK_PAUSE_FACTOR_PER_PLAYER: usize = 1000;
+
+/// But for at most this many times, with which 5,000 players take a tenth of their node's time.
+pub const RECHECK_PAUSE_FACTOR_MAX: usize = 50_000;
+
 /// Once such a step has failed again, its zone tries no other for this long, or for so many times as long as the run took.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 

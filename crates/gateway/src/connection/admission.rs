@@ -8,7 +8,7 @@
 //! An edge could show that word again after a kick, so it lasts less long than gateways remember kicks, and is renewed.
 
 use super::client_clock::ClientClock;
-use super::{Connection, Farewell};
+use super::{Connection, Farewell, rechecks};
 use crate::context::Context;
 use crate::effects::{Admitted, Effect};
 use crate::kicks::ADMISSION_LASTS;
@@ -62,6 +62,7 @@ pub struct Access {
     attested: Option<Timestamp>,
     /// The latest kick that came before that answer.
     early_kick: Option<Box<Kick>>,
+    pub(super) rechecks: rechecks::Schedule,
 }
 
 impl Access {
@@ -77,6 +78,7 @@ impl Access {
             earlier: None,
             attested: None,
             early_kick: None,
+            rechecks: rechecks::Schedule::default(),
         }
     }
 
@@ -101,6 +103,7 @@ impl Access {
         }
         let rules = cx.schema.access();
         self.readable = rules.readable(&self.claims);
+        self.rechecks.on_new_game(cx);
         // Only the shard's answer can tell whether a kick that has already come concerns this connection.
         if !rules.has_admit_hook && self.early_kick.is_none() {
             self.admitted.get_or_insert(Stamp(0));
@@ -177,6 +180,7 @@ impl Connection {
             Outcome::Pending => Err(self.forbid(cx, "`onAdmit` cannot ask".into())),
             Outcome::Committed(stamp) => {
                 self.access.earlier = None;
+                self.access.rechecks.on_accepted(cx, &stamp);
                 self.access.admitted.get_or_insert(Stamp(stamp.as_int().unwrap_or_default() as u64));
                 self.access.early_kick.take().map_or(Ok(()), |kick| self.on_kick(cx, &kick))
             }

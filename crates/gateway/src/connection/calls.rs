@@ -211,6 +211,10 @@ impl Connection {
                 }
             }
             (Ask::Head(shard), _) => self.stream.forget_doubt(shard),
+            (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) if news.is_recheck() => {
+                let refusal = self.access.rechecks.on_answer(cx, &news, outcome);
+                return refusal.map_or(Ok(()), |refusal| self.on_verdict(cx, refusal));
+            }
             (Ask::Presence(news), Ok(request::Answer::Done { outcome, .. })) if news.is_beside_verdict() => {
                 return self.on_renewed(cx, news.row, finished.began, outcome);
             }

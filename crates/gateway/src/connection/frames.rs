@@ -665,6 +665,7 @@ impl Connection {
     fn upkeep(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         self.note_whether_astray(cx);
         self.attest_if_due(cx);
+        super::rechecks::send_if_due(self, cx, services);
         let (now, feeds) = (cx.now, &mut services.feeds);
         (self.pace.next_upkeep, self.pace.centre_at_upkeep) = (now + UPKEEP_EVERY, self.stream.centre());
         self.clock.check(now, cx.time())?;

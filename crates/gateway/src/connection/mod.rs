@@ -8,6 +8,7 @@ mod greeting;
 mod lateness;
 mod parking;
 mod player;
+mod rechecks;
 pub mod rejoining;
 mod starvation;
 mod steering;

@@ -454,6 +454,58 @@ fn every_publish_of_a_game_with_on_admit_tells_the_shards_who_is_connected_and_a
     assert_eq!(goodbye(&rig.pass(Duration::from_secs(1), |_| Ok(ban.clone()))), Some(ErrorCode::Forbidden));
 }
 
+/// How many rechecks come in so many seconds, if all news has this outcome.
+fn rechecks_within(rig: &mut Rig, seconds: u64, value: Value) -> usize {
+    let mut count = 0;
+    rig.pass(Duration::from_secs(seconds), |ask| {
+        count += usize::from(ask.arrival().is_some_and(Presence::is_recheck));
+        Ok(Answer::Done {
+            shard: ShardId(0),
+            position: Position(1),
+            outcome: Outcome::Committed(value.clone()),
+        })
+    });
+    count
+}
+
+/// Bug k-ban.
+#[test]
+fn a_player_who_is_banned_without_a_kick_is_forbidden_within_five_seconds() {
+    let mut rig = with_admitted_player();
+    assert!((10..=16).contains(&rechecks_within(&mut rig, 40, Value::Float(2.5))));
+    let ban = Answer::Done {
+        shard: ShardId(0),
+        position: Position(2),
+        outcome: Outcome::Rejected("banned".into()),
+    };
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(5), |_| Ok(ban.clone()))), Some(ErrorCode::Forbidden));
+}
+
+#[test]
+fn rechecks_are_seldom_at_a_slow_hook_or_an_old_node_and_go_on_after_a_failure() {
+    for value in [Value::Float(60.0), Value::Int(2000)] {
+        assert_eq!(rechecks_within(&mut with_admitted_player(), 100, value), 2);
+    }
+    let mut rig = with_admitted_player();
+    assert_eq!(goodbye(&rig.pass(Duration::from_secs(30), |_| Err(Decline::Overloaded))), None);
+    assert!(rechecks_within(&mut rig, 12, Value::Float(2.5)) > 0);
+}
+
+/// Bug k-hook-throws.
+#[test]
+fn a_connect_hook_that_has_thrown_is_asked_for_now_and_then_and_after_a_publish_until_it_has_run() {
+    let schema = Schema { presence: Some(TableId(0)), ..Schema::default() };
+    let mut rig = Rig::new(schema.clone(), |_| {});
+    list(&mut rig);
+    answer_report(&mut rig);
+    rig.connect(1, None);
+    assert_eq!(rechecks_within(&mut rig, 70, Value::Float(30.0)), 2);
+    rig.publish(schema.clone());
+    assert_eq!(rechecks_within(&mut rig, 3, Value::Null), 1);
+    rig.publish(schema);
+    assert_eq!(rechecks_within(&mut rig, 70, Value::Null), 0);
+}
+
 /// Bugs kits-9, tally-2 and laps-2. The hook is throttled for a while, and then bans the caller or admits it.
 #[test]
 fn a_call_waits_for_the_verdict_of_a_published_hook_unless_only_the_players_own_zone_is_stopped() {

@@ -15,7 +15,7 @@ use crate::txn::transaction::Transaction;
 use zonedb_format::request::{Decline, Outcome, Presence};
 use zonedb_format::shard::leases::{OTHER_SESSIONS, PendingKick};
 use zonedb_model::logic::Entry;
-use zonedb_model::{Cells, Value, rare};
+use zonedb_model::{Cells, RowId, Value, rare};
 
 /// What becomes of an arrival that it concerns.
 fn verdict_on(pending: &PendingKick, news: &Presence) -> Option<Result<Outcome, Decline>> {
@@ -42,8 +42,13 @@ pub fn admit(tx: &mut Transaction, context: &mut Context, news: &Presence) -> Re
     if !news.needs_admission {
         return Ok(Outcome::Committed(Value::Null));
     }
-    let scene = Scene { row: news.row, caller: Some(news.row.key()), ..Scene::default() };
-    if context.schema.presence == Some(news.row.table())
+    judge(tx, context, news.row)
+}
+
+/// Runs the hook. It accepts with the logical timestamp of the admission.
+pub fn judge(tx: &mut Transaction, context: &mut Context, row: RowId) -> Result<Outcome, Decline> {
+    let scene = Scene { row, caller: Some(row.key()), ..Scene::default() };
+    if context.schema.presence == Some(row.table())
         && let Err(failure) = tx.run(context, Entry::Admit, &Cells::default(), scene)
     {
         return match failure {

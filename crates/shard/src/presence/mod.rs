@@ -5,3 +5,4 @@ pub mod gateways;
 mod kicks;
 pub mod leases;
 pub mod news;
+mod rechecks;

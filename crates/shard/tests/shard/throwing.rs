@@ -1,11 +1,12 @@
-//! Replies, returned messages, single timers and disconnect hooks wait if they throw, and an outage makes none of them throw.
+//! Replies, returned messages, single timers and hooks wait if they throw, and an outage makes none of them throw.
 
 use crate::completing::{HEAD, begin, begin_each_kind, count, dead_letters, number, troubles, world};
 use crate::game::player;
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_format::request::{Ask, Presence};
-use zonedb_model::{GatewayId, SessionId, ShardId};
+use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Presence};
+use zonedb_model::access::Claims;
+use zonedb_model::{GatewayId, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -232,18 +233,108 @@ fn a_rejection_or_the_deletion_of_its_row_ends_a_disconnect_hook() {
     }
 }
 
-/// Bug k-hook-throws.
-#[test]
-#[should_panic(expected = "the hook has counted as run")]
-fn a_connect_hook_that_throws_runs_after_the_fix_for_a_player_who_is_still_there() {
-    let hook = "export const hello = onConnect(player, complete);";
-    let mut world = world(Limits::default(), THROWS, hook);
+const GREETER: &str = "export const hello = onConnect(player, (ctx) => { ctx.log('tried'); complete(ctx); if (ctx.hasRole('gm')) add(ctx, 1000); });
+    export const bye = onDisconnect(player, (ctx) => add(ctx, 10));";
+
+/// A player whose connect hook has just thrown, and its arrival.
+fn greeted_in_vain() -> (World, u64, Presence) {
+    let mut world = world(Limits::default(), THROWS, GREETER);
     world.gateways = vec![GatewayId(1)];
     let key = world.join(A, A);
     let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
     let news = Presence { row, session, connection: 1, gateway, online: true, ..Presence::default() };
-    world.pursue(row, Ask::Presence(news));
-    mend(&mut world, hook);
-    world.wait(300);
-    assert_eq!(count(&world, key), 1, "the hook has counted as run");
+    let claims = Some(Claims { roles: vec!["gm".into()], values: Vec::new() }.into());
+    assert_eq!(pause_after(&mut world, Presence { claims, ..news.clone() }), Value::Float(30.0));
+    (world, key, news)
+}
+
+/// When the player's gateway is to recheck it.
+fn pause_after(world: &mut World, news: Presence) -> Value {
+    match world.pursue(news.row, Ask::Presence(news)) {
+        Answer::Done { outcome: Outcome::Committed(value), .. } => value,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Bug k-hook-throws.
+#[test]
+fn a_connect_hook_that_throws_runs_once_after_the_fix_with_the_claims_of_a_player_who_is_still_there() {
+    let (mut world, key, news) = greeted_in_vain();
+    world.fail_over(A);
+    world.call(key, "move", &[middle(B)]).unwrap();
+    mend(&mut world, GREETER);
+    for _ in 0..2 {
+        pause_after(&mut world, news.clone().recheck());
+        assert_eq!(count(&world, key), 1);
+    }
+    assert_eq!(pause_after(&mut world, news.clone().recheck()), Value::Null);
+    pause_after(&mut world, Presence { online: false, ..news });
+    world.wait(15);
+    assert_eq!(count(&world, key), 11);
+}
+
+#[test]
+fn a_connect_hook_that_throws_holds_up_no_call_rests_and_is_owed_no_disconnect_hook() {
+    let (mut world, key, news) = greeted_in_vain();
+    let call = Call { arrival: Some(news.clone().into()), ..world.new_call(key, "move", &[middle(A)]) };
+    world.fail_over(A);
+    assert_eq!(
+        world.ask(A, Ask::Call(call.clone())),
+        Err(Decline::Early),
+        "a new writer tries the hook first"
+    );
+    world.send(&call);
+    world.wait(1);
+    world.zone(A).writer.take_lines();
+    let (position, mut tries) = (world.zone(A).writer.position(), 0);
+    for _ in 0..100 {
+        assert_eq!(pause_after(&mut world, news.clone().recheck()), Value::Float(30.0));
+        tries += world.zone(A).writer.take_lines().iter().filter(|line| *line == "tried").count();
+        world.wait(1);
+    }
+    assert_eq!((tries, world.zone(A).writer.position()), (3, position));
+    pause_after(&mut world, Presence { online: false, ..news });
+    world.wait(15);
+    let wall = world.wall;
+    assert_eq!((count(&world, key), world.zone(A).writer.next_deadline(wall)), (0, None));
+}
+
+#[test]
+fn a_connect_hook_ends_if_it_updates_its_missing_row_or_inserts_its_existing_one() {
+    let (insert, update) = (
+        "ctx.insert(player, { id: ctx.key, at: ctx.zone.centre });",
+        "ctx.update(player, ctx.key, { count: 1 });",
+    );
+    let (caught, of_another) =
+        (format!("try {{ {insert} }} catch {{}} null.oops;"), update.replace("ctx.key", "999999"));
+    for (body, has_row, ends) in [
+        (insert, true, true),
+        (update, false, true),
+        (&caught, true, false),
+        (&of_another, false, false),
+        ("null.oops;", false, false),
+    ] {
+        let mut world = world(Limits::default(), body, GREETER);
+        let key = if has_row { world.join(A, A) } else { key_at(A, 0) };
+        let news = Presence { row: player(key), online: true, ..Presence::default() };
+        assert_eq!(pause_after(&mut world, news) == Value::Null, ends, "{body}");
+    }
+}
+
+/// Bug k-ban.
+#[test]
+fn a_recheck_takes_a_transaction_only_to_refuse() {
+    let door = "import { onAdmit } from 'zonedb';
+        export const door = onAdmit(player, (ctx) => { ctx.log('asked'); if (ctx.get(player, ctx.key).count) ctx.reject('banned'); });
+        export const ban = call(player, {}, (ctx) => add(ctx, 1));";
+    let mut world = world(Limits::default(), "", door);
+    let key = world.join(A, A);
+    let news = Presence { row: player(key), online: true, ..Presence::default() }.recheck();
+    let position = world.zone(A).writer.position();
+    assert!(matches!(pause_after(&mut world, news.clone()), Value::Float(2.5..)));
+    assert_eq!((world.zone(A).writer.position(), world.zone(A).writer.take_lines().len()), (position, 0));
+    world.call(key, "ban", &[]).unwrap();
+    let answer = world.pursue(news.row, Ask::Presence(news));
+    let outcome = Outcome::Rejected("banned".into());
+    assert_eq!(answer, Answer::Done { shard: A, position: position.next().next(), outcome });
 }

@@ -109,6 +109,26 @@ async fn calls_and_queries_that_require_a_role_refuse_all_who_lack_it() {
     assert_eq!(inspected.row("player", Key(1)).unwrap().get("name"), Some(text("Ada")));
 }
 
+/// Bugs k-hook-throws and k-ban.
+#[tokio::test]
+async fn a_connected_player_gets_a_mended_connect_hook_and_is_put_out_by_a_ban_without_a_kick() {
+    let good = source().replace("ctx.kick(`banned: ${reason}`);", "");
+    let bad = compile(&good.replace("if (ctx.get(player, ctx.key)) return;", "null.oops;"), None);
+    let cluster = Cluster::start(Shape { game: Some(bad.clone()), ..shape() }).await;
+    let player = Watched::connect(
+        cluster.client_builder(Key(7)).credential(jwt(7, json!({ "name": "Ada", "roles": "support" }))),
+    )
+    .await;
+    player.client.call("whoami", json!({})).await.unwrap();
+    let seen = player.client.subscribe("inspect", json!({ "who": 7 })).await.unwrap();
+    assert!(seen.row("player", Key(7)).is_none());
+    cluster.operator.publish(compile(&good, Some(&bad)), 1).await.unwrap();
+    let name = eventually("the hook to run", async || seen.row("player", Key(7))?.get("name")).await;
+    assert_eq!(name, Value::Text("Ada".into()));
+    ban(&cluster, 7).await;
+    player.assert_forbidden("banned: spam").await;
+}
+
 #[tokio::test]
 async fn roles_come_only_from_the_claim_that_the_gateways_name() {
     let gateway_flags = vec![("--jwt-roles-claim", "realm.roles")];
