@@ -117,7 +117,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [sockets-8](bugs/sockets-8-provider-takes-an-own-keys-player.md) | A provider's user takes the character of a player of the studio's own key | partly fixed |
 | [trails-6](bugs/trails-6-load-under-a-disputed-clock-loses-rows.md) | While clocks are disputed, a load takes rows whose room is missing | fixed |
 | [walls-5](bugs/walls-5-paused-load-loses-rows-without-rooms.md) | A paused load takes rows whose room is missing, and the next publish deletes them | fixed |
-| [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | open |
+| [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | fixed |
 | [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | partly fixed |
 | [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | partly fixed |
 | [vault-2](bugs/vault-2-early-nodes-trim-the-history.md) | Nodes that started before the directory's trimmed the log that the backup lacked | fixed |
@@ -416,7 +416,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [door-6](bugs/door-6-jwt-times-by-the-wrong-clock.md) | A gateway whose clock is behind commits calls over HTTP with an expired JWT | fixed |
 | [keys-2](bugs/keys-2-stranger-gets-in-during-a-failover.md) | During a failover, another issuer's user gets into a claimed character | fixed |
 | [gates-1](bugs/gates-1-banned-player-commits-after-the-publish.md) | A player whom a publish bans goes on committing calls for seconds | fixed |
-| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | open |
+| [gates-6](bugs/gates-6-scenery-gives-away-an-old-players-character.md) | Loading scenery gives a live player's character to a stranger, despite `--jwt-original-issuer` | fixed |
 | [kits-10](bugs/kits-10-one-player-gets-guests-dropped.md) | One signed-in player gets a gateway's reading guests disconnected | fixed |
 | [kits-4](bugs/kits-4-scenery-drops-a-players-claim.md) | A tree with a player's key makes a load drop that player's claim | fixed |
 | [ops-1](bugs/ops-1-export-omits-claims.md) | An export omits the claims to keys whose rows are not loaded | fixed |
@@ -427,10 +427,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [brink-2](bugs/brink-2-hidden-updates-cost-watchers.md) | Three clients who change a hidden column get a thousand neighbours refused and reset | partly fixed |
 | [desk-10](bugs/desk-10-moment-before-a-list-has-open-keys.md) | The last moment before `load --subjects` restores with neither its claims nor the wait | fixed |
 | [desk-4](bugs/desk-4-salvage-ends-the-wait-for-issuers.md) | `restore --from-folders` of release 0.4's folders ends the wait for issuers | fixed |
-| [k-ban](bugs/k-ban.md) | A player who is banned without a kick plays on | open |
-| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | open |
+| [k-ban](bugs/k-ban.md) | A player who is banned without a kick plays on | fixed |
+| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | fixed |
 | [k-open-port](bugs/k-open-port-proxy-header-from-any-peer.md) | `--proxy-protocol` believes any peer | fixed |
-| [k-open-port](bugs/k-open-port.md) | A gateway serves its metrics to players | open |
+| [k-open-port](bugs/k-open-port.md) | A gateway serves its metrics to players | fixed |
 | [k-tickets](bugs/k-tickets.md) | TLS tickets keep a secret that has been rotated out | open |
 | [reports-10](bugs/reports-10-strangers-tenant-grants-roles.md) | Another tenant or organization makes its user a game master | fixed |
 | [reports-11](bugs/reports-11-banned-player-returns-as-a-guest.md) | Beside `jwt-secret` alone, a banned player returns as a guest | fixed |
