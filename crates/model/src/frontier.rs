@@ -62,8 +62,8 @@ impl Frontier {
     }
 
     #[inline]
-    pub fn into_entries(self) -> SmallVec<[(ShardId, Position); 4]> {
-        self.0
+    pub fn entries(&self) -> &[(ShardId, Position)] {
+        &self.0
     }
 
     /// The entry of the highest shard.

@@ -12,7 +12,7 @@ use crate::{Features, Frame, SubscriptionId};
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use zonedb_model::codec::{Malformed, put_varint};
-use zonedb_model::{ColumnSet, Frontier, Position, ShardId};
+use zonedb_model::{ColumnSet, Frontier, Position, ShardId, prefetch};
 
 const PACKED: &str = "this gateway has packed these ops";
 /// Short sections share buffers of this size, so that each needs no allocation of its own.
@@ -72,6 +72,13 @@ impl Handles {
     /// That of the last frame.
     pub fn frontier(&self) -> &Frontier {
         &self.frontier
+    }
+
+    /// Announces a frame, by fetching what it does not hold in place.
+    #[inline]
+    pub fn prefetch_spilled(&self) {
+        prefetch(&self.results[..]);
+        prefetch(self.frontier.entries());
     }
 
     /// Announces some updates of a subscription's next section.
@@ -235,7 +242,7 @@ impl SectionBuffers {
 
 /// For each shard, the least position that a section's next change may have. They are sorted by shard.
 pub(super) struct Cursors {
-    least: SmallVec<[(ShardId, Position); 4]>,
+    least: SmallVec<[(ShardId, Position); 16]>,
     /// By a hash of a shard: where in `least` it was last found.
     hints: [u8; 32],
 }
@@ -243,9 +250,9 @@ pub(super) struct Cursors {
 impl Cursors {
     #[inline]
     pub fn after(start: &Frontier) -> Self {
-        let mut least = start.clone().into_entries();
-        least.iter_mut().for_each(|(_, position)| position.0 = position.0.saturating_add(1));
-        Self { least, hints: [0; 32] }
+        let mut cursors = Self { least: SmallVec::new(), hints: [0; 32] };
+        cursors.least.extend(start.iter().map(|(shard, at)| (shard, Position(at.0.saturating_add(1)))));
+        cursors
     }
 
     #[inline(always)]

@@ -865,7 +865,7 @@ impl History {
         (self.head.1.last_real > position).then(|| {
             let mut first = self.boundary(position.next());
             if first.last_real <= position {
-                first = self.boundary(self.last_where(|it| it.last_real <= position).next());
+                first = self.boundary(self.last_from(position, |it| it.last_real <= position).next());
             }
             (first.stamp, first.mirrored)
         })
@@ -887,18 +887,20 @@ impl History {
 
     /// The last position whose stamp is at most `stamp`, or the oldest.
     pub fn position_by_stamp(&self, stamp: Stamp) -> Position {
-        self.last_where(|boundary| boundary.stamp <= stamp)
+        self.position_by_stamp_from(self.oldest, stamp)
     }
 
     /// The same, but no lower than `low`. It is quick if that is near the head.
     #[inline]
-    pub fn position_by_stamp_from(&self, mut low: Position, stamp: Stamp) -> Position {
-        let mut high = self.head();
-        while low < high && self.stamp_at(high) > stamp {
-            let middle = Position(low.0.midpoint(high.0));
-            if self.stamp_at(middle.next()) <= stamp { low = middle.next() } else { high = middle }
-        }
-        high
+    pub fn position_by_stamp_from(&self, low: Position, stamp: Stamp) -> Position {
+        if self.head.1.stamp <= stamp { self.head() } else { self.last_from(low, |it| it.stamp <= stamp) }
+    }
+
+    /// Like `last_where`, but no lower than `low`. It is quick if the result is near the head.
+    #[inline]
+    fn last_from(&self, low: Position, holds: impl Fn(&Boundary) -> bool) -> Position {
+        let first = (low.0.clamp(self.oldest.0, self.head().0) - self.oldest.0) as usize + 1;
+        Position(self.oldest.0 + self.boundaries.partition_point_near_back(first, holds) as u64 - 1)
     }
 
     /// The last position that was mirrored before `moment`, or the oldest.

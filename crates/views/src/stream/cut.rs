@@ -19,7 +19,7 @@ const LOOKAHEAD_MAX: Duration = Duration::from_micros(250);
 pub struct Cut<'a> {
     pub frontier: Frontier,
     /// In the frontier's order.
-    mirrors: SmallVec<[&'a Mirror; 4]>,
+    mirrors: SmallVec<[&'a Mirror; 12]>,
     /// The shared shard, if a zone has used a version that its mirror lacks.
     pub held_by: Option<ShardId>,
     /// Its zones are where the frame starts, since some have not been heard up to the others' time.
@@ -46,7 +46,7 @@ impl<'a> Cut<'a> {
     ) -> Result<Self, Wait> {
         let (mut frontier, work) = (lowest.clone(), all.work());
         work.add(Step::Change, lowest.len());
-        let mut mirrors = SmallVec::<[&Mirror; 4]>::new();
+        let mut mirrors = SmallVec::<[&Mirror; 12]>::with_capacity(lowest.len());
         for (shard, low) in lowest.shards().zip(frontier.positions_mut()) {
             let mirror = all.mirror(shard).expect("it is mirrored");
             if mirror.head() < *low {
@@ -132,7 +132,7 @@ impl<'a> Cut<'a> {
     /// For the shard that has this place in its frontier.
     #[inline(always)]
     pub fn at_place(&self, place: usize) -> (&'a Mirror, Position) {
-        (self.mirrors[place], self.frontier.iter().nth(place).expect("it has a mirror there").1)
+        (self.mirrors[place], self.frontier.entries()[place].1)
     }
 
     /// For a shard that is known to be in the cut.

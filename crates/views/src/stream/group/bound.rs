@@ -20,10 +20,16 @@ impl Pass<'_, '_> {
             Target::Nothing => {}
             Target::Keys(rows) => {
                 for (index, Update { mark, event, .. }) in self.updates.iter().enumerate() {
-                    if rows.binary_search(&mark.id).is_ok() {
-                        rare!("gateway: a group sends the update of a followed row");
+                    if rows.binary_search(&mark.id).is_err() {
+                        continue;
+                    }
+                    rare!("gateway: a group sends the update of a followed row");
+                    let entry = self.window.len() + index;
+                    if !selection.is_filtered && selection.whole_update(mark).is_some() {
+                        self.sheet.copy_update(entry, mark.update()?);
+                    } else {
                         let change = Change::new(selection, mark, event, |_, _| Some(true));
-                        self.judge_bound(self.window.len() + index, selection, change, binding)?;
+                        self.judge_bound(entry, selection, change, binding)?;
                     }
                 }
             }

@@ -142,7 +142,12 @@ impl Member {
     #[inline]
     pub fn prefetch_bands(&self) {
         self.ranks.iter().filter_map(|rank| rank.band.hint()).for_each(prefetch);
-        self.others.as_deref().inspect(|others| prefetch(*others));
+        if let Some(others) = self.others.as_deref() {
+            prefetch(others);
+            prefetch(&self.shards[..]);
+            prefetch(&self.at[..]);
+            self.handles.prefetch_spilled();
+        }
     }
 
     /// The same, one pointer deeper.

@@ -34,7 +34,7 @@ use super::{Closing, TokenKeys};
 use crate::mirror::{Mark, Watch};
 use crate::work::Step;
 use crate::{Limits, Mirrors};
-use member::{Positions, Shards};
+use member::Shards;
 use others::{Update, Updates};
 use pass::{Content, Pass, Sheet};
 use shape::{Kind, Shape, Shapes};
@@ -58,6 +58,9 @@ const FRAME_BYTES_MAX: usize = 64 << 10;
 /// In a window of so many entries a member's first is searched for, since those who catch up all begin elsewhere.
 const LONG_WINDOW: usize = 128;
 
+/// A position for each of a group's shards. It lasts for one turn, so it can have more room than a member's.
+type Places = SmallVec<[Position; 14]>;
+
 /// What all of a thread's groups share, and their room to work in.
 #[derive(Default)]
 pub struct Groups {
@@ -75,8 +78,8 @@ pub struct Groups {
 pub struct Roster {
     shards: Shards,
     /// The earliest and the latest of their positions.
-    low: Positions,
-    high: Positions,
+    low: Places,
+    high: Places,
     /// No other change can concern any of them, even after a step.
     watch: Watch,
     /// Either all have a centre or none has.
@@ -98,8 +101,8 @@ impl Roster {
         let [area, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
         Self {
             shards: Shards::from_slice(shards),
-            low: Positions::from_slice(at),
-            high: Positions::from_slice(at),
+            low: Places::from_slice(at),
+            high: Places::from_slice(at),
             watch: Watch { area, room: first.room, ..others.as_ref().map(|it| it.watch).unwrap_or_default() },
             has_centres: shape.has_centre,
             widest_radius: shape.radius,
@@ -119,7 +122,7 @@ impl Roster {
         {
             return false;
         }
-        if member.at != self.low {
+        if member.at[..] != self.low[..] {
             for ((low, high), at) in self.low.iter_mut().zip(&mut self.high).zip(&member.at) {
                 (*low, *high) = (*at.min(low), *at.max(high));
             }
@@ -167,8 +170,8 @@ pub struct Group<'a> {
     sections: &'a mut Vec<(SubscriptionId, Range<u32>)>,
     transits: Transits<'a>,
     /// The positions of the cut, and those of the mirrors' heads.
-    end: Positions,
-    heads: Positions,
+    end: Places,
+    heads: Places,
     /// The places of the zones that are mirrored only in part.
     sifted: SmallVec<[u8; 16]>,
     /// The stamps of the cut's last transactions in its zones, and in the shared shard.
@@ -177,9 +180,11 @@ pub struct Group<'a> {
     answered: Frontier,
     /// The latest change beyond the cut of a row that some member follows, and may see.
     last_news: Option<Stamp>,
+    /// Whether all the members begin where the window does.
+    begin_together: bool,
     /// Where the last member began.
     start: Option<Start>,
-    start_at: Positions,
+    start_at: Places,
 }
 
 /// What members have in common that begin at the same positions.
@@ -215,7 +220,7 @@ impl Groups {
         mirrors: &'a dyn Mirrors,
         limits: Limits,
     ) -> Option<Group<'a>> {
-        let (grid, mut heads, mut sifted) = (mirrors.grid(), Positions::new(), SmallVec::new());
+        let (grid, mut heads, mut sifted) = (mirrors.grid(), Places::new(), SmallVec::new());
         for (index, shard) in roster.shards().enumerate() {
             let mirror = mirrors.mirror(shard).filter(|it| it.history.oldest() <= roster.low[index])?;
             if mirror.feed_filter != FeedFilter::ALL && shard != grid.shared_shard() {
@@ -226,7 +231,7 @@ impl Groups {
         let start = Frontier::from_iter(roster.shards().zip(roster.high.iter().copied()));
         let cut = Cut::latest(mirrors, &start, &start, None, |_| true).ok();
         let cut = cut.filter(|cut| !cut.stands_still && cut.held_by.is_none())?.into_room(roster.watch.room);
-        let (mut end, mut latest) = (Positions::default(), Horizons::default());
+        let (mut end, mut latest) = (Places::default(), Horizons::default());
         for (mirror, position) in cut.iter() {
             end.push(position);
             latest.raise(mirror.shard, grid, mirror.history.stamp_at(position));
@@ -251,8 +256,9 @@ impl Groups {
             latest,
             answered,
             last_news: None,
+            begin_together: roster.low == roster.high,
             start: None,
-            start_at: Positions::new(),
+            start_at: Places::new(),
         })
     }
 }
@@ -263,7 +269,7 @@ impl<'a> Group<'a> {
     #[inline]
     pub fn advance(&mut self, member: &mut Member, limits: &Limits, budget: Duration) -> Option<Advance> {
         let start = match self.start {
-            Some(start) if self.start_at == member.at => start,
+            Some(start) if self.start_at[..] == member.at[..] => start,
             _ => self.begin_at(&member.at)?,
         };
         let shape = Arc::as_ptr(&member.shape).addr();
@@ -317,6 +323,7 @@ impl<'a> Group<'a> {
             || Numbers::from_iter(self.cut.iter().zip(at).map(|((it, _), at)| it.history.changes_until(*at)));
         let first = match self.window.len() {
             0 => 0,
+            _ if self.begin_together => 0,
             _ if Bug::GroupStartsAllTogether.is_planted() => 0,
             LONG_WINDOW.. if self.is_one_time(at) => self.window.search_first(&numbers()),
             length => {
@@ -327,7 +334,7 @@ impl<'a> Group<'a> {
         let moved = self.cut.iter().zip(from()).filter(|((it, end), at)| *at < it.history.last_real(*end));
         let oldest_unsent = moved.filter_map(|((it, _), at)| Some(it.history.first_real_after(at)?.1)).min();
         let span = [FrontierHash::of(frontier.shards().zip(from())), FrontierHash::of(frontier.iter())];
-        self.start_at = Positions::from_slice(at);
+        self.start_at = Places::from_slice(at);
         Some(*self.start.insert(Start { span, first, oldest_unsent, readable: 0 }))
     }
 
@@ -367,14 +374,8 @@ impl<'a> Group<'a> {
         let (others, cut) = (member.others.as_deref()?, &self.cut);
         let is_read = |zone: usize| cut.at_place(zone).0.feed_filter.includes(others.feed_filter(zone));
         self.sifted.iter().all(|zone| is_read(usize::from(*zone))).then_some(())?;
-        let updates = if member.at == self.end {
-            Updates::new()
-        } else {
-            others.updates(&member.shape, &member.at, cut)?
-        };
-        if self.end != self.heads {
-            self.last_news = self.last_news.max(others.last_news(&member.shape, cut));
-        }
+        let mut updates = Updates::new();
+        self.last_news = self.last_news.max(others.read(&member.shape, &member.at, cut, &mut updates)?);
         if updates.is_empty() && start.first == self.window.len() {
             return Some(false);
         }

@@ -112,19 +112,30 @@ impl Others {
         self.followed.iter().map(|it| it.anchor)
     }
 
-    /// The updates of its rows from `at` to the cut, in order. Fails if any change gives a selection another binding.
+    /// Lists the updates of its rows from `at` to the cut, in order, and fails if any change gives a selection another
+    /// binding. Returns the time of the last change beyond the cut that may mean something to its client.
     #[inline]
-    pub fn updates<'a>(&self, shape: &Shape, at: &[Position], cut: &Cut<'a>) -> Option<Updates<'a>> {
-        let mut updates = Updates::new();
+    pub fn read<'a>(
+        &self,
+        shape: &Shape,
+        at: &[Position],
+        cut: &Cut<'a>,
+        updates: &mut Updates<'a>,
+    ) -> Option<Option<Stamp>> {
+        let mut last_news = None;
         for (followed, it) in self.followed.iter().enumerate() {
             let (mirror, end) = cut.at_place(it.zone);
-            for (mark, event) in it.changes(mirror, at[it.zone], end, cut.work) {
-                (!it.rebinds(shape, mark, event)).then_some(())?;
-                updates.push(Update { followed, mark, event });
+            for (mark, event) in it.changes(mirror, at[it.zone], cut.work) {
+                if event.at.position <= end {
+                    (!it.rebinds(shape, mark, event)).then_some(())?;
+                    updates.push(Update { followed, mark, event });
+                } else if self.is_news(it, shape, mark, event) {
+                    last_news = last_news.max(Some(mark.stamp));
+                }
             }
         }
         updates.sort_by_key(|it| (it.event.stamp, it.event.at.shard));
-        Some(updates)
+        Some(last_news)
     }
 
     /// Call it once the frame that has these is certain.
@@ -133,35 +144,31 @@ impl Others {
         updates.iter().for_each(|it| self.followed[it.followed].anchor = Anchor::after(it.mark, it.event));
     }
 
-    /// The time of the last change of its rows beyond the cut that may mean something to its client.
+    /// Whether a change of a followed row may mean something to its client.
     #[inline]
-    pub fn last_news(&self, shape: &Shape, cut: &Cut) -> Option<Stamp> {
-        let is_shown = |event: &Event| {
-            let keyed = shape.bound_selections().zip(&self.bindings);
-            let mut naming =
-                keyed.filter(|(_, it)| matches!(&it.target, Target::Keys(rows) if rows.contains(&event.id)));
-            naming.any(|(selection, _)| !selection.hides(event))
-        };
-        let last = self.followed.iter().filter_map(|it| {
-            let (mirror, end) = cut.at_place(it.zone);
-            let later = it.changes(mirror, end, mirror.head(), cut.work);
-            later.filter(|(mark, event)| it.rebinds(shape, mark, event) || is_shown(event)).last()
-        });
-        last.map(|(mark, _)| mark.stamp).max()
+    fn is_news(&self, followed: &Followed, shape: &Shape, mark: &Mark, event: &Event) -> bool {
+        let names =
+            |it: &Binding| matches!(&it.target, Target::Keys(rows) if rows.binary_search(&mark.id).is_ok());
+        followed.rebinds(shape, mark, event)
+            || shape
+                .bound_selections()
+                .zip(&self.bindings)
+                .any(|(selection, it)| names(it) && !selection.hides(event))
     }
 }
 
 impl Followed {
+    /// The changes of its row after a position.
     #[inline(always)]
     fn changes<'a>(
         &self,
         mirror: &'a Mirror,
         after: Position,
-        upto: Position,
         work: &Work,
     ) -> impl Iterator<Item = (&'a Mark, &'a Event)> {
-        let row = self.anchor.row;
-        counted_marks(&mirror.history, after, upto, Clue::Row(row), work).filter(move |(it, _)| it.id == row)
+        let (row, history) = (self.anchor.row, &mirror.history);
+        let upto = if history.has_changed(&[row.table()], after) { history.head() } else { after };
+        counted_marks(history, after, upto, Clue::Row(row), work).filter(move |(it, _)| it.id == row)
     }
 
     /// Whether a change of its row may give some selection other shards, or another binding.

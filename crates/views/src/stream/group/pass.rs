@@ -101,6 +101,14 @@ impl Sheet {
         bits(entries).for_each(|bit| self.copy(64 * block + bit));
     }
 
+    /// The same for an update that the window lacks.
+    #[inline]
+    pub fn copy_update(&mut self, entry: usize, update: &Packed) {
+        let start = self.ops.bytes.len();
+        self.ops.copy(None, update);
+        self.list(entry, Content::OneOp, start);
+    }
+
     /// Sends one of the sheet's ops, which other members may send too.
     #[inline(always)]
     pub fn share(&mut self, entry: usize, Range { start, end }: Range<u32>) {

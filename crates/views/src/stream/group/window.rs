@@ -18,7 +18,8 @@ use std::ops::Range;
 use zonedb_model::planted::Bug;
 use zonedb_model::{Grid, Point, Position, Rect, RowId, ShardId, Stamp, TableId};
 
-const USUAL_ENTRIES: usize = 256;
+/// The memory of a longer list is not kept for the next window.
+const KEPT_ENTRIES_MAX: usize = 4096;
 /// The ends of a transaction with more entries are searched for.
 const SHORT_TRANSACTION: usize = 8;
 /// Ends a chain.
@@ -64,6 +65,8 @@ pub struct Index {
     projections: Vec<(u64, bool)>,
     /// For each of those, and each 64 entries.
     masks: Vec<Masks>,
+    /// The empty lists of the last window, and of its merges.
+    spare: [Vec<Entry<'static>>; 2],
 }
 
 /// A bit for each of 64 entries, as one projection sees them.
@@ -137,7 +140,7 @@ impl<'a> Window<'a> {
     ) -> Option<Self> {
         let (world, work) = (if watch.room.is_some() { PLANE } else { grid.world() }, cut.work);
         let (watch, mut firsts) = (Watch { area: watch.area.within(world), ..watch }, Numbers::new());
-        let (mut entries, mut later) = (Vec::new(), Vec::new());
+        let [mut entries, mut later] = std::mem::take(&mut index.spare);
         for (zone, (mirror, end)) in
             cut.iter().enumerate().filter(|(_, (it, _))| it.shard != grid.shared_shard())
         {
@@ -152,7 +155,6 @@ impl<'a> Window<'a> {
             }
             work.add(Step::Point, 2 * numbers.len());
             let run = if entries.is_empty() { &mut entries } else { &mut later };
-            run.reserve(USUAL_ENTRIES);
             mirror.history.visit_watched(numbers, &watch, |number, mark, event| {
                 let offset = (number - first) as u32;
                 run.push(Entry {
@@ -170,6 +172,7 @@ impl<'a> Window<'a> {
         if let Some(room) = watch.room {
             mask_other_rooms(room, &mut entries, masked);
         }
+        index.spare[1] = emptied(later);
         index.fill(&entries);
         Some(Self { watch, world, firsts, entries, index, work })
     }
@@ -362,6 +365,20 @@ impl<'a> Window<'a> {
     }
 }
 
+impl Drop for Window<'_> {
+    fn drop(&mut self) {
+        self.index.spare[0] = emptied(std::mem::take(&mut self.entries));
+    }
+}
+
+/// The same memory, for entries of any lifetime. Collecting uses it again.
+#[inline]
+fn emptied(mut entries: Vec<Entry>) -> Vec<Entry<'static>> {
+    entries.clear();
+    entries.shrink_to(KEPT_ENTRIES_MAX);
+    entries.into_iter().map(|_| unreachable!("it is empty")).collect()
+}
+
 /// Merges a further zone's entries into those of the zones with lower numbers, and leaves `later` empty.
 #[inline]
 fn merge<'a>(entries: &mut Vec<Entry<'a>>, later: &mut Vec<Entry<'a>>) {
@@ -389,7 +406,7 @@ fn chain_of(row: Spot, count: usize) -> usize {
 
 impl Index {
     fn fill(&mut self, entries: &[Entry]) {
-        let Self { points, lone, chains, links, tables, projections, masks } = self;
+        let Self { points, lone, chains, links, tables, projections, masks, .. } = self;
         *tables = 0;
         let blocks = entries.len().div_ceil(64);
         points.resize_with(points.len().max(blocks), Default::default);
