@@ -27,7 +27,7 @@ pub const UPKEEP_EVERY: Duration = Duration::from_millis(400);
 pub const POSTPONED_ANSWERS_WAIT: Duration = Duration::from_millis(200);
 /// A stream passes the real transactions that mean nothing to its client after this long. With the wait for an empty frame, that
 /// is within `RETENTION_SLACK`.
-const PASSED_AFTER: Duration = Duration::from_millis(1000);
+pub const PASSED_AFTER: Duration = Duration::from_millis(1000);
 /// Each closing costs a zone a commit, so a stream of many quiet zones advances less often, but at least this often.
 const CLOSING_REST_MAX: Duration = Duration::from_millis(250);
 /// Each attempt at a frame that waits for a migration reads all that the stream has missed, so it rests in between.

@@ -10,6 +10,7 @@ mod parking;
 mod player;
 mod rechecks;
 pub mod rejoining;
+mod resting;
 mod starvation;
 mod steering;
 mod subscriptions;

@@ -5,6 +5,7 @@
 //! Every two seconds it has a *visit*, in which it is unparked for its upkeep, and is parked again.
 
 use super::frames::{POSTPONED_ANSWERS_WAIT, Rhythm, UPKEEP_EVERY};
+use super::resting::Rest;
 use super::{Connection, Farewell};
 use crate::client_id::ClientId;
 use crate::context::{Context, Services};
@@ -34,6 +35,7 @@ pub struct Parked {
     pub has_answers: bool,
     pub id: ConnectionId,
     pub edge: EdgeId,
+    pub rest: Rest,
     next_upkeep: Moment,
     /// While its centre is here, its last upkeep has asked for the zones ahead of it.
     foreseen: Rect,
@@ -173,6 +175,7 @@ impl Connection {
             has_answers: self.calls.has_waiting_answers(),
             id: self.id,
             edge: self.edge,
+            rest: Rest::default(),
             next_upkeep,
             foreseen: member.same_zones_ahead(self.pace.centre_at_upkeep.unwrap_or(member.centre())),
             held_bytes: self.holding().bytes,

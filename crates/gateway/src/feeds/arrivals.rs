@@ -86,8 +86,8 @@ impl Feeds {
         {
             run.txns.extend_from_slice(&batch.txns);
             run.came.push(Arrival::of(batch, cx.now));
-            (run.stamp, self.version) = (batch.stamp, self.version + 1);
-            return;
+            run.stamp = batch.stamp;
+            return self.note_change(feed.shard);
         }
         let (head, stamp) = (batch.last(), batch.stamp);
         self.stop_holding(cx, feed.shard);

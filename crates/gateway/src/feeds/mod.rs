@@ -53,6 +53,8 @@ const LINGER_FAR: Duration = Duration::from_secs(1);
 /// While a thread has more mirrors than this, each lingers only for about as long as it has been read. So a client that
 /// watches one part of the world after another keeps a small multiple of the zones that it may watch at once.
 const MANY_MIRRORS: usize = 64;
+/// With that many, and memory to spare, each upkeep measures and trims the history of only one in this many.
+const TRIMMED_ONE_IN: u16 = 8;
 /// Each upkeep drops one in this many of the idle mirrors, and at least one.
 const DROPPED_ONE_IN: usize = 16;
 /// The same while far mirrors fill their budget.
@@ -82,6 +84,7 @@ pub struct Feeds {
     work_brought: Duration,
     next_renewal: Moment,
     last_upkeep: Moment,
+    upkeeps: u16,
     /// The zones that are to be asked to close their time, each after when.
     closings: BTreeSet<(Moment, ShardId)>,
     closing_pace: ClosingPace,
@@ -89,8 +92,23 @@ pub struct Feeds {
     pub woken: Vec<ClientId>,
     /// Rises whenever any mirror may have changed.
     pub version: u64,
+    /// By shard.
+    summaries: Vec<Summary>,
     /// Counts the work that is done for the connection whose turn it is.
     pub work: Work,
+}
+
+/// What turns ask most often of a shard's supply. In a thin world the supply itself is seldom in the cache.
+#[derive(Clone, Copy, Default)]
+pub struct Summary {
+    /// The [version](Feeds::version) at which its mirror last changed, or was last sent a batch.
+    pub version: u64,
+    /// Whether it [was troubled](Feeds::is_troubled) at the last upkeep.
+    pub was_troubled: bool,
+    /// Whether all of it has been kept since then.
+    is_kept: bool,
+    /// The size of its history when that was last measured.
+    history_bytes: usize,
 }
 
 impl Mirrors for Feeds {
@@ -114,9 +132,10 @@ impl Mirrors for Feeds {
 
 impl Feeds {
     pub fn new(world: World) -> Self {
-        let supplies = (0..=world.grid.shared_shard().0).map(|_| None).collect();
+        let supplies: Vec<_> = (0..=world.grid.shared_shard().0).map(|_| None).collect();
         Self {
             world,
+            summaries: vec![Summary::default(); supplies.len()],
             supplies,
             supplied: BTreeSet::new(),
             developing: BTreeSet::new(),
@@ -129,6 +148,7 @@ impl Feeds {
             work_brought: Duration::ZERO,
             next_renewal: Moment(0),
             last_upkeep: Moment(0),
+            upkeeps: 0,
             closings: BTreeSet::new(),
             closing_pace: ClosingPace::default(),
             woken: Vec::new(),
@@ -139,6 +159,19 @@ impl Feeds {
 
     pub fn world(&self) -> &World {
         &self.world
+    }
+
+    #[inline]
+    pub fn summary(&self, shard: ShardId) -> &Summary {
+        &self.summaries[usize::from(shard.0)]
+    }
+
+    #[inline]
+    fn note_change(&mut self, shard: ShardId) {
+        self.version += 1;
+        if let Some(summary) = self.summaries.get_mut(usize::from(shard.0)) {
+            summary.version = self.version;
+        }
     }
 
     /// Whether the mirror is there, or has been asked for.
@@ -171,6 +204,11 @@ impl Feeds {
     /// Whether the shard's feed is seconds behind.
     pub fn is_lagging(&self, now: Moment, shard: ShardId) -> bool {
         self.supplies[usize::from(shard.0)].as_ref().is_some_and(|supply| supply.is_lagging(now))
+    }
+
+    /// Whether the shard is late or lagging, so that its readers may have to be told.
+    pub fn is_troubled(&self, now: Moment, shard: ShardId) -> bool {
+        self.is_late(shard) || self.is_lagging(now, shard)
     }
 
     /// Has `ask_for_closings` ask for this. Returns how many more requests that takes.
@@ -250,6 +288,16 @@ impl Feeds {
         }
     }
 
+    /// Keeps a mirror of the whole shard until after the next upkeep, if one has been asked for.
+    #[inline]
+    pub fn keep_whole(&mut self, now: Moment, shard: ShardId) {
+        let whole = Want { shard, since: None, feed_filter: FeedFilter::ALL };
+        if !self.summary(shard).is_kept && self.has_asked_for(&whole) {
+            self.keep(now, shard, FeedFilter::ALL);
+            self.summaries[usize::from(shard.0)].is_kept = true;
+        }
+    }
+
     /// The same as `keep` with any filter, if the filter would make no difference. Returns whether that is so.
     pub fn keep_if_used_whole(&mut self, now: Moment, shard: ShardId) -> bool {
         let supply = self.supply(shard).filter(|supply| supply.is_used_whole());
@@ -320,7 +368,9 @@ impl Feeds {
     }
 
     pub fn on_event(&mut self, cx: &mut Context, from: NodeId, event: FeedEvent) {
-        self.version += u64::from(matches!(event, FeedEvent::Batch { .. } | FeedEvent::Part { .. }));
+        if let FeedEvent::Batch { feed, .. } | FeedEvent::Part { feed, .. } = &event {
+            self.note_change(feed.shard);
+        }
         match event {
             FeedEvent::Batch { feed, game_version, .. } | FeedEvent::Part { feed, game_version, .. }
                 if game_version > cx.map().game_version =>
@@ -388,7 +438,7 @@ impl Feeds {
             spent += self.supply(shard).expect("it has a picture").develop(cx, budget - spent);
             self.wake(shard);
             self.tend_fetch(cx, shard);
-            self.version += 1;
+            self.note_change(shard);
         }
         cx.metrics.work_nanos += spent.as_nanos() as u64;
         let mut freed = 0;
@@ -422,7 +472,19 @@ impl Feeds {
         let (now, round) = (cx.now, round.min(cx.config.long_round()));
         let passed = now - std::mem::replace(&mut self.last_upkeep, now);
         self.closing_pace = cx.scheduler.tick.closing_pace();
-        let history_bytes = self.supplies().map(Supply::history_bytes).sum();
+        self.upkeeps = self.upkeeps.wrapping_add(1);
+        let (upkeeps, is_thorough) =
+            (self.upkeeps, self.supplied.len() <= MANY_MIRRORS || self.is_short_of_memory);
+        let is_due = |shard: ShardId| is_thorough || shard.0 % TRIMMED_ONE_IN == upkeeps % TRIMMED_ONE_IN;
+        let mut history_bytes = 0;
+        for &shard in &self.supplied {
+            let (supply, summary) =
+                (&self.supplies[usize::from(shard.0)], &mut self.summaries[usize::from(shard.0)]);
+            if is_due(shard) {
+                summary.history_bytes = supply.as_deref().map_or(0, Supply::history_bytes);
+            }
+            history_bytes += summary.history_bytes;
+        }
         let shortage = cx.config.history.weigh(now, &self.world, cx.config.id.thread_index(), history_bytes);
         let has_new_map = std::mem::replace(&mut self.map_version, cx.map().version) != cx.map().version;
         let (mut idle, mut unbegun) = (Vec::new(), Vec::new());
@@ -446,10 +508,15 @@ impl Feeds {
                 idle.push(shard);
             }
             supply.tend(cx);
-            supply.trim(now, &self.world, &mut cx.litter);
+            if is_due(shard) || supply.pinned_bytes > 0 {
+                supply.trim(now, &self.world, &mut cx.litter);
+            }
             shortage.into_iter().for_each(|shortage| supply.cut(cx, shortage));
             supply.narrow(cx, linger);
             note_fetch(cx, &mut self.fetches, shard, supply);
+            let was_troubled = self.is_troubled(now, shard);
+            let summary = &mut self.summaries[usize::from(shard.0)];
+            (summary.was_troubled, summary.is_kept) = (was_troubled, false);
         }
         self.limit_pins(cx.config.pinned_bytes);
         // Freeing a mirror takes a millisecond or more, and many tend to fall idle together. But at any fixed pace, one
@@ -460,6 +527,7 @@ impl Feeds {
         for shard in idle.into_iter().chain(unbegun) {
             self.supplied.remove(&shard);
             self.arrivals.forget(shard);
+            self.summaries[usize::from(shard.0)] = Summary { version: self.version, ..Summary::default() };
             let supply = self.supplies[usize::from(shard.0)].take().expect("it was supplied");
             self.fetches.replace(shard, supply.noted_fetch, None);
             supply.close(cx);

@@ -258,3 +258,71 @@ fn a_broken_stream_costs_only_its_connection() {
         assert!(has_sign(&world) && world.frames().all(|frame| frame.reset.is_none()));
     }
 }
+
+/// A player at `metres` who has had its snapshot, and a sign far from it in the western zone.
+fn beside_a_far_sign(metres: i32, configure: fn(&mut Config)) -> World {
+    let mut world = World::new(GAME, configure);
+    world.insert(WEST, world.row("player", 1, &[("at", at(metres))]));
+    world.insert(WEST, world.row("sign", 6, &[("at", at(10)), ("text", text("far"))]));
+    ["around", "inbox"].iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    world
+}
+
+#[test]
+fn changes_that_it_cannot_see_cost_it_few_turns() {
+    for metres in [middle(WEST), 500] {
+        let mut world = beside_a_far_sign(metres, |_| {});
+        let before = world.rig.gateway.metrics().groups;
+        for number in 0..1000 {
+            world.update(world.row("sign", 6, &[("at", at(11 + number % 2))]));
+            world.pass_briefly(1);
+        }
+        let turns = world.rig.gateway.metrics().groups - before;
+        assert!((20..150).contains(&turns), "{metres}: {turns}");
+    }
+}
+
+#[test]
+fn after_a_rest_it_hears_of_a_change_as_soon_as_one_that_is_not_parked() {
+    fn put_sign(world: &mut World, key: u64, metres: i32) {
+        world.insert(zone_at(metres), world.row("sign", key, &[("at", at(metres)), ("text", text("new"))]))
+    }
+    let changes: [fn(&mut World, i32); 7] = [
+        |world, metres| shout(world, metres + RADIUS, "at the edge"),
+        |world, metres| step(world, metres + 1),
+        |world, metres| world.update(world.row("sign", 6, &[("at", at(metres - RADIUS))])),
+        |world, metres| put_sign(world, 8, metres + RADIUS),
+        |world, _| {
+            let columns = [("to", world.owner("player", 1)), ("text", text("for you"))];
+            world.emit(WEST, world.row("notice", 0, &columns))
+        },
+        // It follows this sign, and watches the place of the next.
+        |world, _| world.update(world.row("sign", 7, &[("at", at(61))])),
+        |world, _| put_sign(world, 8, 130),
+    ];
+    let wait = |configure, metres, kind: usize, phase: u64| {
+        let mut world = beside_a_far_sign(metres, configure);
+        put_sign(&mut world, 7, 60);
+        put_sign(&mut world, 9, metres - RADIUS);
+        if kind >= 5 {
+            world.subscribe("track", []);
+            world.subscribe("near", [at(130)]);
+        }
+        world.pass(1);
+        world.update(world.row("sign", 6, &[("at", at(12))]));
+        world.pass_briefly(20 + 9 * phase);
+        let count = |world: &World| world.frames().filter(|it| !it.sections.is_empty()).count();
+        let before = count(&world);
+        changes[kind](&mut world, metres);
+        let is_told = |_: &u64| (world.pass_briefly(1), count(&world) > before).1;
+        (0..100).find(is_told).expect("it hears of the change")
+    };
+    let configs: [fn(&mut Config); 2] = [|it| it.parks = false, |it| it.parks = true];
+    for metres in [middle(WEST), 500] {
+        for kind in 0..changes.len() {
+            let longest = configs.map(|it| (0..4).map(|phase| wait(it, metres, kind, phase)).max().unwrap());
+            assert!(longest[1] <= longest[0], "{metres} {kind} {longest:?}");
+        }
+    }
+}

@@ -33,6 +33,8 @@ const STRIPED_CHANGES_MIN: usize = 24;
 const STRIPED_AREAS_A_ZONE: usize = 6;
 /// A stream leaves up to this many closings of a zone unpassed, for any time. A history keeps twice as many beyond its age.
 pub const UNPASSED_CLOSINGS_MAX: u64 = 512;
+/// So many marks take fewer lines of the cache than the stripes that would spare a look at them.
+const TESTED_SINGLY: u32 = 6;
 /// What an event typically takes for the allocation of its value, and in the indexes of old values.
 const EVENT_EXTRA_BYTES: usize = 48;
 
@@ -632,7 +634,8 @@ impl History {
         let (mut hits, corners) =
             (self.hits_among(numbers), [self.stripes.of(area.min), self.stripes.of(area.max)]);
         while let Some((block, wanted)) = hits.next_block() {
-            let (first, near) = ((hits.rest.start - 1) / BLOCK * BLOCK, block.between(corners));
+            let first = (hits.rest.start - 1) / BLOCK * BLOCK;
+            let near = if wanted.count_ones() > TESTED_SINGLY { block.between(corners) } else { wanted };
             let far = block.of_table_bits(far_tables);
             for index in bits(wanted & (near | far | block.owned)) {
                 let mark @ Mark { from, to, .. } = &block.marks[index];

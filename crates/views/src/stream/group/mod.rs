@@ -16,6 +16,7 @@ mod member;
 mod nearest;
 mod others;
 mod pass;
+mod resting;
 mod seal;
 mod seen;
 mod shape;
@@ -24,6 +25,7 @@ mod walls;
 mod window;
 
 pub use member::Member;
+pub use resting::Unpassed;
 pub use seal::Sealing;
 
 use super::cut::Cut;

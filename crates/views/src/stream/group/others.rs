@@ -138,6 +138,13 @@ impl Others {
         Some(last_news)
     }
 
+    /// Whether the shard at this place has changed one of its rows after `position`.
+    #[inline]
+    pub fn follows_a_change(&self, zone: usize, mirror: &Mirror, position: Position, work: &Work) -> bool {
+        let mut here = self.followed.iter().filter(|it| it.zone == zone);
+        here.any(|it| it.changes(mirror, position, work).next().is_some())
+    }
+
     /// Call it once the frame that has these is certain.
     #[inline]
     pub fn take(&mut self, updates: &[Update]) {
