@@ -62,16 +62,19 @@ impl Play {
             if later.any(|it| !it.frame.sections.is_empty()) {
                 return Err("a view was stuck");
             }
-            if !play.for_all(Self::has_caught_up).all(|it| it) {
-                return Err("a token would expire too soon");
-            }
+            play.check_tokens()?;
             if round == ROUNDS / 2 {
                 play.close_for_a_stranger()?;
             }
         }
         play.let_all_catch_up();
+        play.check_tokens()?;
         assert_eq!(play.objections(false), [None, None], "seed {seed}");
         Ok(())
+    }
+
+    fn check_tokens(&mut self) -> Result<(), &'static str> {
+        self.for_all(Self::has_caught_up).all(|it| it).then_some(()).ok_or("a token would expire too soon")
     }
 
     fn close_for_a_stranger(&mut self) -> Result<(), &'static str> {
