@@ -17,6 +17,7 @@ mod long_work;
 mod losses;
 mod memory;
 mod migrations;
+mod others;
 mod own_writes;
 mod parked;
 mod presence;
