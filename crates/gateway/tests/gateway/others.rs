@@ -3,6 +3,7 @@
 use crate::logs::{World, at, text};
 use crate::resuming::{EAST, MIDDLE, WEST, middle};
 use std::time::Duration;
+use zonedb_gateway::Config;
 use zonedb_model::Value;
 
 const GAME: &str = r#"
@@ -22,7 +23,11 @@ export const team = query({}, (q) =>
 
 /// The client is in the west, with player 4. Its pal, player 2, is in the east with three wares, and player 3 in between.
 fn watching(queries: &[&str]) -> World {
-    let mut world = World::new(GAME, |_| {});
+    watching_with(queries, |_| {})
+}
+
+fn watching_with(queries: &[&str], configure: fn(&mut Config)) -> World {
+    let mut world = World::new(GAME, configure);
     world.pace = Duration::from_millis(20);
     for (key, zone) in [(1, WEST), (2, EAST), (3, MIDDLE), (4, WEST)] {
         let columns =
@@ -86,4 +91,27 @@ fn a_step_that_no_query_shows_takes_no_frame_and_no_closing() {
         }
         assert_eq!((world.frames().count(), world.head(WEST)), (frames, head), "{queries:?}");
     }
+}
+
+#[test]
+fn a_stream_whose_frames_groups_keep_refusing_is_seldom_parked_until_that_ends() {
+    let mut world =
+        watching_with(&["around", "stall"], |config| config.shortest_tick = Duration::from_millis(10));
+    let mut groups_and_frames = |change: fn(i64) -> (&'static str, Value)| {
+        let before = world.rig.gateway.metrics();
+        for count in 0..200 {
+            world.update(world.row("ware", 2, &[change(count)]));
+            let stamp = world.log(EAST).stamp();
+            world.log(WEST).close(WEST, stamp);
+            world.feed();
+            world.pass_and_feed(Duration::from_millis(10));
+        }
+        let after = world.rig.gateway.metrics();
+        [after.groups - before.groups, after.frames_in_groups - before.frames_in_groups]
+    };
+    // The second ware is the list's last row.
+    let [groups, frames] = groups_and_frames(|count| ("price", Value::Int(1 + count % 2)));
+    assert!(groups < 20 && frames == 0, "{groups} groups made {frames} frames");
+    let [_, frames] = groups_and_frames(|count| ("text", text(&count.to_string())));
+    assert!(frames > 150, "groups made {frames} frames");
 }

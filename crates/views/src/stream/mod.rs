@@ -139,6 +139,7 @@ pub struct Stream {
     awaited: Option<Box<Terms>>,
     /// A subscription that has met a row which lacks a migration. The next frame must reach beyond that row's rewrite.
     spans_migration: Option<SubscriptionId>,
+    backoff: group::Backoff,
     /// What its group found to be wrong while it was parked.
     broken: Option<crate::Broken>,
 }

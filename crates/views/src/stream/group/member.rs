@@ -45,6 +45,8 @@ pub struct Member {
     pub(super) home: u8,
     /// Whether some of `answered` may be beyond `at`.
     pub(super) is_answered_ahead: bool,
+    /// Whether a group has left a frame to its stream.
+    pub(super) was_refused: bool,
     pub(super) broken: Option<Broken>,
     /// How far from the centre its group's window must reach.
     pub(super) span: i32,
@@ -209,9 +211,11 @@ impl Stream {
         keys: &TokenKeys,
     ) -> Option<Member> {
         let grid = mirrors.grid();
-        if self.frontier.len() > SHARDS_MAX
+        if !self.backoff.may_park()
+            || self.frontier.len() > SHARDS_MAX
             || self.frontier.shards().next()? == grid.shared_shard()
             || !self.is_at_rest()
+            || self.anchors.iter().any(|it| matches!(it.whereabouts, Whereabouts::Moving { .. }))
             || !handles.frontier().shards().eq(self.frontier.shards())
         {
             return None;
@@ -239,6 +243,7 @@ impl Stream {
             shards,
             home,
             is_answered_ahead: false,
+            was_refused: false,
             broken: None,
             span: 0,
             ranks: self
@@ -265,7 +270,10 @@ impl Stream {
     /// Takes the stream to where its member is, and returns its client's handles.
     pub fn unpark(&mut self, member: Member) -> Handles {
         match &member.others {
-            Some(_) => self.anchors.copy_from_slice(&member.anchors()),
+            Some(_) => {
+                self.anchors.copy_from_slice(&member.anchors());
+                self.backoff.note(!member.positions().eq(self.frontier.iter()), member.was_refused);
+            }
             None => self.anchors[0].point = Some(member.centre),
         }
         let Member { shards, shape, anchor, centre, room, at, seal, ranks, handles, broken, .. } = member;

@@ -8,6 +8,7 @@
 //! changes with the same `Section` and `Rim` as a walk does. It moves a member only once that member's frame is certain, so
 //! it may refuse any frame at any point. The stream then takes an ordinary turn.
 
+mod backoff;
 mod bound;
 mod census;
 mod circle;
@@ -24,6 +25,7 @@ mod transits;
 mod walls;
 mod window;
 
+pub(super) use backoff::Backoff;
 pub use member::Member;
 pub use resting::Unpassed;
 pub use seal::Sealing;
@@ -293,6 +295,7 @@ impl<'a> Group<'a> {
         let (Some(has_stepped), None) = (stepped, member.broken) else {
             rare!("gateway: a group leaves a frame to its stream");
             self.sections.truncate(sections as usize);
+            member.was_refused = true;
             return None;
         };
         member.at.copy_from_slice(&self.end);

@@ -6,7 +6,7 @@
 use super::super::Stream;
 use super::super::binding::{Binding, Target};
 use super::super::cut::{Cut, counted_marks};
-use super::super::follow::{Anchor, Whereabouts};
+use super::super::follow::Anchor;
 use super::super::wants::Reads;
 use super::shape::{Kind, Shape};
 use crate::mirror::{Clue, Event, Mark, Mirror, Watch};
@@ -45,7 +45,7 @@ pub struct Update<'a> {
 pub type Updates<'a> = SmallVec<[Update<'a>; 4]>;
 
 impl Others {
-    /// `None` if a group could not follow some row, or watch some area.
+    /// `None` if a group could not watch some area. No anchor may be in transit.
     pub fn new(stream: &Stream, shape: &Shape, centre: Option<Anchor>) -> Option<Self> {
         let (grid, centre_row) = (&shape.grid, centre.map(|it| it.row));
         let mut followed = Vec::with_capacity(stream.anchors.len());
@@ -71,7 +71,6 @@ impl Others {
             }
         }
         for &anchor in stream.anchors.iter().filter(|it| goes_by_centre || Some(it.row) != centre_row) {
-            (!matches!(anchor.whereabouts, Whereabouts::Moving { .. })).then_some(())?;
             let (zone, _) = stream.frontier.index_of(anchor.whereabouts.next_in(anchor.row, grid))?;
             followed.push(Followed { anchor, zone, is_centre: centres.contains(&anchor.row) });
         }
