@@ -28,6 +28,8 @@ pub struct Lane {
     pub places: Range<usize>,
     /// Whether to call `Scheduler::survey` for each place.
     pub is_surveyed: bool,
+    /// Its share of the tick.
+    time: Duration,
 }
 
 struct Place {
@@ -129,20 +131,22 @@ impl Sweep {
         let places = self.next..end.min((first + count) * length);
         // Lanes that are a little late catch up. After a long delay, the round just goes on from now.
         let earliest = Moment(now.0.saturating_sub(tick.as_micros() as u64 / 4));
-        self.due = self.due.max(earliest) + tick / lanes as u32 * count as u32;
+        let time = tick * places.len() as u32 / self.order.len().max(1) as u32;
+        self.due = self.due.max(earliest) + time;
         self.next = places.end;
         if places.end == end {
             (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);
         }
-        Lane { places, is_surveyed: self.is_survey }
+        Lane { places, is_surveyed: self.is_survey, time }
     }
 
-    /// So many of the last lane's places have had their turns. The rest of it is the next lane, and is due at once.
+    /// So many of the last lane's places have had their turns. The rest of it begins the next lane, and keeps its share of the tick.
     pub fn end_lane(&mut self, now: Moment, lane: &Lane, served: usize) {
         let end = lane.places.start + served;
         self.order[lane.places.start..end].iter_mut().for_each(|place| place.served_at = now);
         if end < lane.places.end {
-            (self.next, self.due) = (end, self.due.min(now));
+            let unused = lane.time * (lane.places.end - end) as u32 / lane.places.len() as u32;
+            (self.next, self.due) = (end, Moment(self.due.0 - unused.as_micros() as u64));
         }
     }
 
@@ -207,6 +211,25 @@ fn along_curve(at: Point) -> u64 {
 mod tests {
     use super::*;
     use zonedb_model::GatewayId;
+
+    #[test]
+    fn a_round_takes_one_tick_however_often_its_lanes_are_interrupted() {
+        let config = Config::new(GatewayId::from_random(1), String::new(), 1, [0; 16]);
+        let (tick, beat) = (config.longest_tick, Duration::from_millis(4));
+        for (most, lateness) in [(20, 0), (20, 4000), (50, 0), (50, 4000), (1000, 0)] {
+            let (mut sweep, mut now, mut starts) = (Sweep::default(), Moment(0), Vec::new());
+            (0..2500).for_each(|slot| sweep.push(now, ClientId { slot, serial: 0 }));
+            while starts.len() < 12 {
+                now = Moment((now.0 + 300).max(sweep.due(now.0).unwrap().0 + lateness));
+                let lane = sweep.next_lane(now, now.0, [tick, beat], &config);
+                sweep.end_lane(now, &lane, lane.places.len().min(most));
+                starts.extend((lane.places.start == 0).then_some(now));
+                now = Moment(now.0 + 1);
+            }
+            let round = (starts[11] - starts[1]) / 10;
+            assert!(round.abs_diff(tick) < tick / 100, "{round:?} with lanes of {most}, {lateness} µs late");
+        }
+    }
 
     #[test]
     fn a_long_round_ends_although_newcomers_keep_coming() {

@@ -49,27 +49,15 @@ impl Crowd {
     }
 }
 
-/// Overloads the only gateway, and expects its clients to catch up within so many seconds afterwards.
-fn catch_up_after_an_overload(seconds: u64) {
+/// stress-6, x-scheduler and x-slow-catch-up.
+#[test]
+fn clients_catch_up_soon_after_an_overload_of_the_only_gateway() {
     let mut crowd = Crowd::of_watchers();
     crowd.resets = Some(0);
     crowd.watch(12, 10_000, 600);
-    crowd.play(Duration::from_secs(seconds), 600);
+    crowd.play(Duration::from_secs(10), 600);
     assert_eq!(crowd.longest_delay(), Duration::ZERO, "some are still behind");
     assert!(crowd.resets > Some(0) && crowd.handed_over.is_empty());
-}
-
-/// x-slow-catch-up, which is open.
-#[test]
-#[should_panic(expected = "some are still behind")]
-fn clients_catch_up_soon_after_an_overload_of_the_only_gateway() {
-    catch_up_after_an_overload(10);
-}
-
-/// stress-6 and x-scheduler. This guards their fixes while the test above is expected to fail.
-#[test]
-fn an_overload_of_the_only_gateway_ends() {
-    catch_up_after_an_overload(13);
 }
 
 /// edges-21. Its next gateway had to fetch and send the same backlog.
