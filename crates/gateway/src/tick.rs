@@ -9,10 +9,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// While there is room, a connection lengthens the tick by this part of [`Config::tick_a_connection`]. That allows
-/// 40,000 frames a second, so a thread of 3,000 active clients has the longest tick however fast it is.
+/// 40,000 frames a second, until the tick reaches its ceiling.
 const PART_WITH_ROOM: f64 = 0.1;
 /// The room shrinks to nothing between these shares of the time at work. At the higher, edges begin to move clients.
 const CROWDED: Range<f64> = 0.4..0.7;
+/// That ceiling rises from this part of the longest tick to all of it, between these shares of the time at work. A thread
+/// that took the last tenth too had a longer tail. See journal/the-watchers-turn.md.
+const LOWEST_CEILING: f64 = 0.75;
+const FULL: Range<f64> = 0.78..0.9;
 /// The thread's share of time at work is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(250);
 const BEATS_A_TICK: u32 = 32;
@@ -56,12 +60,17 @@ impl Tick {
     pub fn update(&mut self, span: Duration, active_connections: f64, config: &Config) {
         let busy = std::mem::take(&mut self.worked).div_duration_f64(span).min(1.0);
         self.busy += (busy - self.busy) * span.div_duration_f64(MEMORY).min(1.0);
-        let room = (CROWDED.end - self.busy.max(self.edges_busy)) / (CROWDED.end - CROWDED.start);
-        let room = room.clamp(0.0, 1.0);
-        let part = PART_WITH_ROOM.powf(room);
-        let length = config.tick_a_connection.mul_f64(active_connections * part);
-        self.length = length.clamp(config.shortest_tick, config.longest_tick);
+        let room = 1.0 - self.way_through(CROWDED);
+        let length = config.tick_a_connection.mul_f64(active_connections * PART_WITH_ROOM.powf(room));
+        let ceiling =
+            config.longest_tick.mul_f64(1.0 - (1.0 - LOWEST_CEILING) * (1.0 - self.way_through(FULL)));
+        self.length = length.min(ceiling).max(config.shortest_tick);
         self.beat = beat_of(self.length, room);
+    }
+
+    /// How far the busier of the thread and its edges has come through a range, from 0 to 1.
+    fn way_through(&self, range: Range<f64>) -> f64 {
+        ((self.busy.max(self.edges_busy) - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
     }
 
     pub fn length(&self) -> Duration {
@@ -114,10 +123,30 @@ mod tests {
         let tick = &mut Tick::new(&config());
         assert_eq!(settle(tick, 400.0, 0.3, 0.3), (10, 312));
         assert_eq!(settle(tick, 400.0, 0.55, 0.3).0, 31);
-        assert_eq!(settle(tick, 400.0, 0.9, 0.3), (72, 4000));
-        assert_eq!(settle(tick, 400.0, 0.3, 0.9), (72, 4000));
-        assert_eq!(settle(tick, 3000.0, 0.0, 0.0), (72, 2000));
+        assert_eq!(settle(tick, 400.0, 0.95, 0.3), (72, 4000));
+        assert_eq!(settle(tick, 400.0, 0.3, 0.95), (72, 4000));
+        assert_eq!(settle(tick, 3000.0, 0.0, 0.0), (54, 1687));
         assert_eq!(settle(tick, 20.0, 0.3, 0.3), (2, 62));
+    }
+
+    #[test]
+    fn a_large_thread_spends_its_room_on_a_shorter_tick_and_gives_it_back_to_a_slow_host() {
+        let (config, span) = (config(), Duration::from_millis(50));
+        let mut tick = Tick::new(&config);
+        // Two thirds of its work go with its frames. Returns the shortest and the longest of its last ticks.
+        let mut run = |busy_at_longest: f64, updates: usize| {
+            let mut update = |_| {
+                let frames = config.longest_tick.div_duration_f64(tick.length());
+                tick.note_worked(span.mul_f64(busy_at_longest * (1.0 + 2.0 * frames) / 3.0));
+                tick.update(span, 3300.0, &config);
+                tick.length().as_millis()
+            };
+            let ticks = Vec::from_iter((0..updates).map(&mut update).skip(updates - 3));
+            (*ticks.iter().min().unwrap(), *ticks.iter().max().unwrap())
+        };
+        assert_eq!(run(0.6, 60), (54, 54));
+        assert_eq!(run(0.8, 60), (65, 65), "it settles without swinging");
+        assert_eq!(run(1.0, 6), (72, 72), "it backs off within three updates");
     }
 
     #[test]

@@ -405,7 +405,7 @@ fn a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd() {
 #[test]
 fn a_gateway_with_room_shortens_its_tick_and_lengthens_it_when_it_has_none() {
     let mut crowd = Crowd::new();
-    for (slowness, delay_ms) in [(0, 0..26), (12, 60..144), (0, 0..26)] {
+    for (slowness, delay_ms) in [(0, 0..26), (12, 45..108), (15, 60..144), (0, 0..26)] {
         crowd.measure(600, 2, slowness);
         assert!(delay_ms.contains(&crowd.bystanders_delay.as_millis()), "{:?}", crowd.bystanders_delay);
         assert_eq!(crowd.refusals, 0);
@@ -417,7 +417,7 @@ fn a_gateway_with_room_shortens_its_tick_and_lengthens_it_when_it_has_none() {
 fn the_default_configuration_keeps_the_rate_of_frames_within_bounds() {
     let mut crowd = Crowd::new();
     for (step_every_ms, slowness, frames_a_second) in
-        [(600, 0, 70..=80), (50, 0, 70..=80), (600, 12, 13..=14), (600, 0, 70..=80)]
+        [(600, 0, 70..=80), (50, 0, 70..=80), (600, 12, 17..=19), (600, 15, 13..=14), (600, 0, 70..=80)]
     {
         crowd.measure(step_every_ms, 1, slowness);
         crowd.measure(step_every_ms, 1, slowness);
@@ -425,12 +425,12 @@ fn the_default_configuration_keeps_the_rate_of_frames_within_bounds() {
     }
 }
 
-/// Here each player weighs as ten, so that no room could shorten the tick.
+/// Here each player weighs as ten, so that room can shorten the tick only by a quarter.
 #[test]
 fn the_longest_tick_follows_how_often_players_call() {
     let mut crowd = Crowd::configured(Kind::Walkers, |config| config.tick_a_connection *= 10);
     for (step_every_ms, frames_a_second, tick_ms) in
-        [(600, 13..=14, 72), (50, 29..=31, 33), (600, 13..=14, 72)]
+        [(600, 18..=19, 54), (50, 29..=31, 33), (600, 18..=19, 54)]
     {
         crowd.measure(step_every_ms, 1, 0);
         crowd.measure(step_every_ms, 1, 0);
