@@ -14,6 +14,7 @@ use crate::rejoiners::Rejoiners;
 use crate::reroutings::Reroutings;
 use crate::router::Router;
 use crate::scheduler::{Scheduler, Standing};
+use crate::second_turns::SecondTurns;
 use std::sync::Arc;
 use zonedb_format::map::{GATEWAY_HOLD, Map};
 use zonedb_format::request::NodeClock;
@@ -56,6 +57,7 @@ pub struct Context {
     pub frames: Vec<u8>,
     pub reroutings: Reroutings,
     pub rejoiners: Rejoiners,
+    pub second_turns: SecondTurns,
 }
 
 impl Context {
@@ -85,6 +87,7 @@ impl Context {
             frames: Vec::new(),
             reroutings: Reroutings::default(),
             rejoiners: Rejoiners::default(),
+            second_turns: SecondTurns::default(),
         }
     }
 

@@ -38,6 +38,7 @@ mod rejoiners;
 mod reroutings;
 mod router;
 mod scheduler;
+mod second_turns;
 mod service_calls;
 mod signing_record;
 #[doc(hidden)]

@@ -73,6 +73,11 @@ impl Tick {
         ((self.busy.max(self.edges_busy) - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
     }
 
+    /// Whether the thread or its edges have no time to spare.
+    pub fn is_full(&self) -> bool {
+        self.way_through(FULL) >= 1.0
+    }
+
     pub fn length(&self) -> Duration {
         self.length
     }

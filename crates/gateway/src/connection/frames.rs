@@ -742,6 +742,7 @@ impl Connection {
 fn ask_for_closing(connection: &mut Connection, cx: &mut Context, feeds: &mut Feeds) {
     connection.pace.unclosed.clear();
     if let Some(closing) = connection.stream.closing(feeds, passed_before(cx.now)) {
+        cx.second_turns.offer(&closing, std::iter::once(connection.client));
         if connection.pace.rhythm.take_closing(cx.now, rest_after(cx, &closing)) {
             connection.want_closing(cx, feeds, &closing);
         } else {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use zonedb_format::feed::{FeedEvent, FeedId};
 use zonedb_format::log::Batch;
 use zonedb_model::{FastMap, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_views::Mirrors;
 use zonedb_views::mirror::Arrival;
 use zonedb_views::work::{cost_of_batch, cost_of_feed, time_to_apply};
 
@@ -121,6 +122,11 @@ impl Feeds {
     pub fn catch_up_all(&mut self, cx: &mut Context) {
         let held = self.arrivals.runs.iter().filter(|(_, run)| !run.came.is_empty());
         Vec::from_iter(held.map(|(shard, _)| *shard)).into_iter().for_each(|it| self.apply_run(cx, it));
+    }
+
+    /// Whether all that has come for a zone takes its mirror to this stamp.
+    pub fn has_reached(&self, zone: ShardId, stamp: Stamp) -> bool {
+        self.arrivals.stamp(zone) >= stamp || self.mirror(zone).is_some_and(|it| it.head_stamp() >= stamp)
     }
 
     fn stop_holding(&mut self, cx: &mut Context, shard: ShardId) {

@@ -264,7 +264,10 @@ fn moves_of_a_slow_feed(duration: u64, is_awaited: bool) -> Vec<(u64, NodeId)> {
     let mut opened = Vec::new();
     for tenths in 1..=duration {
         if is_awaited {
-            rig.1.want_closing(rig.0.now, &Closing { stamp: Stamp(100), zones: [ZONE][..].into() });
+            rig.1.want_closing(
+                rig.0.now,
+                &Closing { stamp: Stamp(100), zones: [ZONE][..].into(), oldest: None },
+            );
         }
         rig.0.now = rig.0.now + Duration::from_millis(100);
         rig.0.cluster.on_pong(rig.0.now, NODE, 1, None, &mut rig.0.effects);

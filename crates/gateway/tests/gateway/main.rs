@@ -28,6 +28,7 @@ mod resuming;
 mod rig;
 mod rooms;
 mod seals;
+mod second_turns;
 mod signing_record;
 mod steering;
 mod viewers;

@@ -33,6 +33,8 @@ pub struct Closing {
     pub stamp: Stamp,
     /// At least one.
     pub zones: SmallVec<[ShardId; 4]>,
+    /// If they hold a live stream back: when the oldest real transaction that it has yet to pass was mirrored, and its stamp.
+    pub oldest: Option<(Moment, Stamp)>,
 }
 
 impl Closing {
@@ -43,7 +45,7 @@ impl Closing {
         let stamp = heads().map(|(_, head)| head).max()?;
         let zones: SmallVec<_> =
             heads().filter(|(_, head)| *head < time.min(stamp)).map(|(zone, _)| zone).collect();
-        (!zones.is_empty()).then_some(Self { stamp, zones })
+        (!zones.is_empty()).then_some(Self { stamp, zones, oldest: None })
     }
 
     /// What a frontier lacks to pass all that it must. This is the one rule for single streams and groups.
@@ -59,7 +61,7 @@ impl Closing {
     ) -> Option<Self> {
         let closed = closed_until(mirrors, frontier).filter(|_| frontier.len() > 1)?;
         // No frame can end within a lull that is beyond a mirror's history.
-        let mut least = Stamp(0);
+        let (mut least, mut oldest) = (Stamp(0), None);
         let times = zones_of(mirrors, frontier).filter_map(|(mirror, position)| {
             let (history, head) = (&mirror.history, mirror.head());
             let start = mirror.lull_since(position).map_or(position, |_| history.oldest());
@@ -69,10 +71,13 @@ impl Closing {
             if !(history.oldest()..head).contains(&start) || history.stamp_at(head) <= closed {
                 return None;
             }
-            let Some((_, mirrored)) = history.first_real_after(start) else {
+            let Some((first, mirrored)) = history.first_real_after(start) else {
                 let is_owed = !history.is_at_rest(start) || Bug::ClosingsCauseClosings.is_planted();
                 return is_owed.then(|| history.stamp_at(head));
             };
+            if first > closed && oldest.is_none_or(|other| (mirrored, first) < other) {
+                oldest = Some((mirrored, first));
+            }
             let held_back = history.numbers(history.position_by_stamp_from(start, closed), head);
             if mirrored < overdue && !Bug::UnseenChangesStayUnpassed.is_planted()
                 || held_back.len() > UNSEEN_MAX
@@ -83,7 +88,7 @@ impl Closing {
             last_seen(history, held_back)
         });
         let time = times.max().unwrap_or_default().max(least);
-        if time > closed { Self::of(mirrors, frontier, time) } else { None }
+        if time > closed { Some(Self { oldest, ..Self::of(mirrors, frontier, time)? }) } else { None }
     }
 
     /// Whether a stream's next frame could pass nothing but closings, and has no other purpose. It may still need a closing.

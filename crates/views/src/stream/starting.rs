@@ -155,7 +155,7 @@ impl Starting {
 /// Only a commit shows that a zone has come back.
 fn waits_for_commit(zone: ShardId, mirrors: &dyn Mirrors) -> impl Iterator<Item = Wait> {
     let stamp = mirrors.mirror(zone).map(|mirror| Stamp(mirror.head_stamp().0 + 1));
-    let closing = stamp.map(|stamp| Wait::Closing(Closing { stamp, zones: [zone][..].into() }));
+    let closing = stamp.map(|stamp| Wait::Closing(Closing { stamp, zones: [zone][..].into(), oldest: None }));
     closing.into_iter().chain([Wait::Progress(zone)])
 }
 
