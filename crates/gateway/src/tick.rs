@@ -17,6 +17,8 @@ const CROWDED: Range<f64> = 0.4..0.7;
 /// that took the last tenth too had a longer tail. See journal/the-watchers-turn.md.
 const LOWEST_CEILING: f64 = 0.75;
 const FULL: Range<f64> = 0.78..0.9;
+/// About this part of a busy thread's work goes with its frames, and so with the tick.
+const FRAMES_PART: f64 = 0.5;
 /// The thread's share of time at work is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(250);
 const BEATS_A_TICK: u32 = 32;
@@ -38,6 +40,8 @@ pub struct ClosingPace {
 /// One thread's tick.
 pub struct Tick {
     length: Duration,
+    /// How many times as long it would be if its ceiling were the longest tick.
+    shortened_by: f64,
     beat: Duration,
     /// The time at work since the last `update`.
     worked: Duration,
@@ -49,7 +53,14 @@ pub struct Tick {
 impl Tick {
     pub fn new(config: &Config) -> Self {
         let length = config.shortest_tick;
-        Self { length, beat: beat_of(length, 1.0), worked: Duration::ZERO, busy: 0.0, edges_busy: 0.0 }
+        Self {
+            length,
+            shortened_by: 1.0,
+            beat: beat_of(length, 1.0),
+            worked: Duration::ZERO,
+            busy: 0.0,
+            edges_busy: 0.0,
+        }
     }
 
     pub fn note_worked(&mut self, time: Duration) {
@@ -65,6 +76,7 @@ impl Tick {
         let ceiling =
             config.longest_tick.mul_f64(1.0 - (1.0 - LOWEST_CEILING) * (1.0 - self.way_through(FULL)));
         self.length = length.min(ceiling).max(config.shortest_tick);
+        self.shortened_by = length.min(config.longest_tick).div_duration_f64(self.length).max(1.0);
         self.beat = beat_of(self.length, room);
     }
 
@@ -76,6 +88,11 @@ impl Tick {
     /// Whether the thread or its edges have no time to spare.
     pub fn is_full(&self) -> bool {
         self.way_through(FULL) >= 1.0
+    }
+
+    /// The part of its work that the thread would still do if it did not spend spare time on a lower ceiling.
+    pub fn needed_part(&self) -> f64 {
+        1.0 - FRAMES_PART * (1.0 - 1.0 / self.shortened_by)
     }
 
     pub fn length(&self) -> Duration {
@@ -152,6 +169,9 @@ mod tests {
         assert_eq!(run(0.6, 60), (54, 54));
         assert_eq!(run(0.8, 60), (65, 65), "it settles without swinging");
         assert_eq!(run(1.0, 6), (72, 72), "it backs off within three updates");
+        assert_eq!(tick.needed_part(), 1.0);
+        assert_eq!((settle(&mut tick, 3300.0, 0.7, 0.0).0, tick.needed_part()), (54, 0.875));
+        assert_eq!((settle(&mut tick, 400.0, 0.3, 0.0).0, tick.needed_part()), (10, 1.0));
     }
 
     #[test]
