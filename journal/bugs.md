@@ -584,7 +584,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trails-9](bugs/trails-9-messages-starve-a-migration.md) | A steady backlog of messages keeps a zone from migrating its rows | fixed |
 | [walls-6](bugs/walls-6-waiting-timers-stop-a-node.md) | Many timers that wait stop their whole node for seconds | open |
 | [walls-7](bugs/walls-7-throttled-timers-take-a-node.md) | A throttled handler with many timers takes its node's whole thread | open |
-| [x-slow-catch-up](bugs/x-slow-catch-up.md) | Clients catch up more slowly after an overload than their test allows | open |
+| [x-slow-catch-up](bugs/x-slow-catch-up.md) | Clients catch up more slowly after an overload than their test allows | fixed |
 | [chimes-1](bugs/chimes-1-outage-ends-a-tick-for-good.md) | One outage ends a correct tick for good | fixed |
 | [chimes-2](bugs/chimes-2-old-writer-stops-senders.md) | The new dead letters make a writer of release 0.5 stop their senders | fixed |
 | [chimes-3](bugs/chimes-3-catching-up-never-ends.md) | Catching up never ends if twice the usual time runs away too | fixed |

@@ -50,6 +50,6 @@ We had guessed that patience is free at a long tick, since the stream that asks 
 ## Not built
 
 - **Asking ahead of the turn.** A second pass, a third of a tick ahead of the sweep, would cut two ticks to one and a third. It is the cure for the case with four gateways, at the price of reading each group's mirrors twice.
-- **Waking a stream when its closing comes.** That gives the same bound, but doubles the frames wherever most turns leave something unclosed.
+- **Waking a stream when its closing comes.** That gives the same bound, but doubles the frames wherever most turns leave something unclosed. It has since been built [for old changes only](the-watchers-turn.md#second-turns).
 - **Closing up to the latest stamp of any mirror.** One closing would cover more, but one zone's fast clock would reach all the zones of a gateway.
 - **One entry for the closings of many zones.** That is what would make nodes cheap here, and it needs shards that share a log.
