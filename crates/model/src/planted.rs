@@ -62,6 +62,10 @@ pub enum Bug {
     GroupIgnoresViewersColumn,
     /// A group takes a member through a change that gives its limit another last row.
     GroupKeepsLastRow,
+    /// A group shows a row in transit from a zone that joins, before the view has reached that zone.
+    GroupReadsUnreachedZones,
+    /// A group takes a member through a crossing although some of its rows are apart from it.
+    GroupLeavesRowsBehind,
     /// A node that declines a request for overload runs it as well.
     RunDeclinedRequest,
     /// A gateway that has once refused a call for overload refuses all from then on.
@@ -244,6 +248,8 @@ impl Bug {
         Self::FiltersOutlastColumn,
         Self::GroupIgnoresViewersColumn,
         Self::GroupKeepsLastRow,
+        Self::GroupReadsUnreachedZones,
+        Self::GroupLeavesRowsBehind,
         Self::RunDeclinedRequest,
         Self::AdmissionStaysClosed,
         Self::QueueOfLoginsStaysShut,

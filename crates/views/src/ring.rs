@@ -5,10 +5,13 @@
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x8, i32x8};
-use zonedb_model::{Point, Rect};
+use zonedb_model::{Point, Rect, rare};
 
 /// A squared distance is off by less than this part of itself.
 const ROUNDING: f64 = 1e-6;
+
+/// A view's first edge gets a sieve of its own once it would make the ring of its present edge this many times wider.
+const LONG_STEP_TIMES: f64 = 1.25;
 
 /// Eight points in one cache line.
 #[derive(Clone, Copy, Default)]
@@ -73,6 +76,22 @@ impl Ring {
             outer: other.outer.max(self.outer + apart),
             ..other
         }
+    }
+
+    /// What a view must watch that has begun with the edge `base`, has watched this ring, and now has its edge in `next`.
+    /// Each point inside the ring that it returns has been in view all along. No change matters outside that ring and the
+    /// sieve, however long the path. One circle around both ends of a long one would hold far more than the two views do.
+    #[inline]
+    pub fn moved(self, base: Self, next: Self) -> (Self, Option<Sieve>) {
+        let (inner, outer) = (self.joined(next).inner, base.joined(next).outer);
+        let is_long = outer > LONG_STEP_TIMES * next.outer;
+        if is_long {
+            rare!("gateway: a view takes a long step");
+        }
+        (
+            Self { inner, outer: if is_long { next.outer } else { outer }, ..next },
+            is_long.then(|| base.sieve()),
+        )
     }
 
     /// Whether its outer circle has more than this many times its area.

@@ -458,7 +458,7 @@ impl Connection {
         rows.into_iter().for_each(|row| services.router.start(cx, self.client, row, Ask::Locate(row)));
     }
 
-    fn deliver(
+    pub(super) fn deliver(
         &mut self,
         cx: &mut Context,
         services: &mut Services,
@@ -775,7 +775,7 @@ pub fn count_frame(cx: &mut Context, work: &Work, op_bytes: usize, head_bytes: u
 
 /// Ends the connection of a stream that has broken an invariant. Its client resumes from its token, which has no cache.
 #[cold]
-fn give_up(cx: &mut Context, broken: Broken) -> Farewell {
+pub(super) fn give_up(cx: &mut Context, broken: Broken) -> Farewell {
     assert!(!cx.config.panics_for_broken_streams, "{broken}");
     (cx.metrics.broken_streams, cx.metrics.last_broken) = (cx.metrics.broken_streams + 1, Some(broken));
     let why = format!("the gateway has found a fault of its own in this stream: {broken}");

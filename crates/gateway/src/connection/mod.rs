@@ -20,7 +20,7 @@ pub use admission::is_attested;
 pub use calls::{answer_to, check_call, inquire};
 pub use frames::{LONG_FRAME_BYTES, count_frame, passed_before, rest_after};
 pub use greeting::EarlyBytes;
-pub use parking::{Parked, Seat};
+pub use parking::{Parked, Seat, Unfinished};
 
 use crate::client_id::ClientId;
 use crate::context::{Context, Services};

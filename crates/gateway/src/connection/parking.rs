@@ -4,7 +4,7 @@
 //! answers reach the connection through a [`Seat`]. [`Clients`](crate::clients::Clients) unparks it for any other use.
 //! Every two seconds it has a *visit*, in which it is unparked for its upkeep, and is parked again.
 
-use super::frames::{POSTPONED_ANSWERS_WAIT, Rhythm, UPKEEP_EVERY};
+use super::frames::{POSTPONED_ANSWERS_WAIT, Rhythm, UPKEEP_EVERY, give_up};
 use super::resting::Rest;
 use super::{Connection, Farewell};
 use crate::client_id::ClientId;
@@ -17,8 +17,9 @@ use std::time::Duration;
 use zonedb_edge::Holding;
 use zonedb_model::usage::Cost;
 use zonedb_model::{EdgeId, Moment, Rect, ShardId, prefetch};
+use zonedb_protocol::binary::WrittenFrame;
 use zonedb_protocol::{Call, ClientMessage, Frame, ServerMessage};
-use zonedb_views::stream::group::Member;
+use zonedb_views::stream::group::{Member, Travels};
 
 /// While nothing calls for a connection's upkeep, that may come this much later. A longer gap would look like a pause.
 const UPKEEP_SLACK: Duration = Duration::from_millis(1600);
@@ -88,6 +89,14 @@ impl Parked {
     pub fn has_answers_due(&self, now: Moment) -> bool {
         self.has_answers && (!self.standing.is_postponed || now - self.rhythm.beat > POSTPONED_ANSWERS_WAIT)
     }
+}
+
+/// A frame from a group that only its stream can finish.
+pub enum Unfinished {
+    /// Its keys have changed.
+    Unsealed(WrittenFrame),
+    /// Its shards may have. It comes with the moment at which its oldest transaction was mirrored.
+    Travels(Travels, Option<Moment>),
 }
 
 /// A parked connection, for the few uses that do not need its stream's positions.
@@ -187,20 +196,30 @@ impl Connection {
         (self.standing, self.pace.rhythm, self.handles) = (standing, rhythm, self.stream.unpark(member));
     }
 
-    /// Ends a turn in a group that waits for the `unclosed` zones. It seals and sends the turn's frame, unless that has
+    /// Ends a turn in a group that waits for the `unclosed` zones. It finishes and sends the turn's frame, unless that has
     /// gone already. On `Err` the connection is to be closed.
     pub fn on_visit(
         &mut self,
         cx: &mut Context,
         services: &mut Services,
-        frame: Option<Frame>,
+        frame: Option<Unfinished>,
         unclosed: &[ShardId],
     ) -> Result<(), Farewell> {
         if let Some(frame) = frame {
             let request = self.request(cx, &services.feeds, cx.config.slice, false);
-            let seal = self.stream.seal(&request, &mut services.workbench);
-            self.tell_answers(cx);
-            cx.effects.tell(self.id, ServerMessage::Frame(Frame { seal, ..frame }));
+            match frame {
+                Unfinished::Unsealed(frame) => {
+                    let (frame, seal) =
+                        (frame.decode(&cx.frames), self.stream.seal(&request, &mut services.workbench));
+                    self.tell_answers(cx);
+                    cx.effects.tell(self.id, ServerMessage::Frame(Frame { seal, ..frame }));
+                }
+                Unfinished::Travels(travels, oldest) => {
+                    let progress = travels.end(&mut self.stream, &request, &mut services.workbench);
+                    let progress = progress.map_err(|broken| give_up(cx, broken))?;
+                    self.deliver(cx, services, progress, oldest);
+                }
+            }
         }
         if !self.standing.is_postponed {
             self.pace.note_age(Duration::ZERO, &services.feeds);

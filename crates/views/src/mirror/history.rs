@@ -622,7 +622,7 @@ impl History {
     pub fn visit_watched<'a>(
         &'a self,
         numbers: Range<usize>,
-        watch @ &Watch { area, room, far_area, far_tables }: &Watch,
+        watch @ &Watch { area, room, far_area, far_tables, .. }: &Watch,
         mut visit: impl FnMut(usize, &'a Mark, &'a Event),
     ) {
         if let Some(room) = room {
@@ -636,10 +636,20 @@ impl History {
         while let Some((block, wanted)) = hits.next_block() {
             let first = (hits.rest.start - 1) / BLOCK * BLOCK;
             let near = if wanted.count_ones() > TESTED_SINGLY { block.between(corners) } else { wanted };
+            if hits.rest.len() > TESTED_SINGLY as usize {
+                // A late group's blocks have left the cache.
+                let next = self.block(hits.rest.start);
+                bits(next.between(corners)).for_each(|index| prefetch(&next.marks[index].id));
+                if hits.rest.len() > BLOCK {
+                    self.block(hits.rest.start + BLOCK).prefetch_index(corners);
+                }
+            }
             let far = block.of_table_bits(far_tables);
-            for index in bits(wanted & (near | far | block.owned)) {
+            let owned = if wanted & block.owned == 0 { 0 } else { block.of_owners(watch) };
+            for index in bits(wanted & (near | far | owned)) {
                 let mark @ Mark { from, to, .. } = &block.marks[index];
-                if from.is_in(area) | to.is_in(area) | from.is_owner() | to.is_owner()
+                if from.is_in(area) | to.is_in(area)
+                    || owned >> index & 1 == 1 && watch.has_owner(*from) | watch.has_owner(*to)
                     || far >> index & 1 == 1 && from.is_in(far_area) | to.is_in(far_area)
                 {
                     visit(first + index, mark, hits.event_at(index));
@@ -888,9 +898,13 @@ impl History {
             && head.0 - position.0 < UNPASSED_CLOSINGS_MAX
     }
 
-    /// The last position whose stamp is at most `stamp`, or the oldest.
+    /// The last position whose stamp is at most `stamp`, or the oldest. It is quicker for a recent stamp.
     pub fn position_by_stamp(&self, stamp: Stamp) -> Position {
-        self.position_by_stamp_from(self.oldest, stamp)
+        let (mut low, mut stride) = (self.head(), BLOCK as u64);
+        while low > self.oldest && self.stamp_at(low) > stamp {
+            (low, stride) = (Position(low.0.saturating_sub(stride)).max(self.oldest), 4 * stride);
+        }
+        self.position_by_stamp_from(low, stamp)
     }
 
     /// The same, but no lower than `low`. It is quick if that is near the head.

@@ -45,7 +45,7 @@ impl Clue<'_> {
     }
 }
 
-/// The changes that a group wants: those of owned rows, all that begin or end in `area`, and some tables' in `far_area`.
+/// The changes that a group wants: those of some owners' rows, all that begin or end in `area`, and some tables' in `far_area`.
 #[derive(Clone, Copy, Default)]
 pub struct Watch {
     pub area: Rect,
@@ -54,15 +54,34 @@ pub struct Watch {
     pub far_area: Rect,
     /// A bit for each word of tables.
     pub far_tables: u8,
+    /// By an owner's first share, a bit for its second. Each crossing has two changes for each row that the player owns.
+    pub owners: [u16; OWNER_SHARES],
 }
 
 impl Watch {
+    #[inline]
+    pub fn add_owner(&mut self, owner: RowId) {
+        let [first, second] = shares_of_owner(Spot::with(owner));
+        self.owners[first] |= 1 << second;
+    }
+
+    /// Whether a place may be with one of its owners.
+    #[inline(always)]
+    pub fn has_owner(&self, spot: Spot) -> bool {
+        spot.is_owner() && {
+            let [first, second] = shares_of_owner(spot);
+            self.owners[first] >> second & 1 == 1
+        }
+    }
+
     pub fn add_far(&mut self, area: Rect, tables: &[TableId]) {
         let bits = tables.iter().fold(0, |all, table| all | 1 << (usize::from(table.0) % TABLES));
         self.join_far(&Self { far_area: area, far_tables: bits, ..*self });
     }
 
+    /// Takes in all that the other watches beside its `area`.
     pub fn join_far(&mut self, other: &Self) {
+        self.owners.iter_mut().zip(other.owners).for_each(|(own, other)| *own |= other);
         if other.far_tables != 0 {
             self.far_area =
                 if self.far_tables == 0 { other.far_area } else { self.far_area.joined(other.far_area) };
@@ -216,6 +235,16 @@ impl Block {
         self.owners[0][first] & self.owners[1][second]
     }
 
+    /// A bit for each mark that may come from one of a watch's owners, or go to one.
+    #[inline(never)]
+    pub fn of_owners(&self, watch: &Watch) -> u64 {
+        let [firsts, seconds] = &self.owners;
+        let shares = firsts.iter().zip(watch.owners).filter(|(marks, _)| **marks & self.owned != 0);
+        let of_share =
+            |(marks, share): (&u64, u16)| bits(share.into()).fold(0, |all, it| all | marks & seconds[it]);
+        shares.map(of_share).fold(0, |all, marks| all | marks) & self.owned
+    }
+
     /// A bit for each mark that may fit the clue.
     #[inline(always)]
     pub fn candidates(&self, clue: &Clue, stripes: &Stripes) -> u64 {
@@ -261,6 +290,15 @@ impl Block {
             prefetch(&self.columns[column]);
             prefetch(&self.rows[row]);
         }
+    }
+
+    /// Announces a look at all the stripes from one corner to another, and at its owners.
+    #[inline(always)]
+    pub fn prefetch_index(&self, [(left, top), (right, bottom)]: Corners) {
+        prefetch(&self.owned);
+        prefetch(&self.columns[left..=right]);
+        prefetch(&self.rows[top..=bottom]);
+        prefetch(&self.owners);
     }
 
     #[inline(always)]

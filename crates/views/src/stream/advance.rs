@@ -310,13 +310,7 @@ impl Stream {
         }
         let Resolution { mut frontier, anchors, may_shrink } =
             draft.resolution.take().expect("it is finished");
-        let mut left = Frontier::default();
-        if frontier.len() < draft.end.len() {
-            left = draft.end.iter().filter(|(shard, _)| !frontier.contains(*shard)).collect();
-        }
-        if !left.is_empty() && !self.sources.is_empty() {
-            self.settle_sources(request.mirrors, &draft.end, &frontier);
-        }
+        let mut left = leave_shards(self, request.mirrors, &draft.end, &frontier);
         let stays = |shard| draft.stands_still && shard != request.mirrors.grid().shared_shard();
         for (zone, position) in std::mem::take(&mut self.lulled).iter().filter(|(shard, _)| stays(*shard)) {
             if left.contains(zone) { left.set(zone, position) } else { frontier.set(zone, position) }
@@ -363,14 +357,8 @@ impl Stream {
             self.starting.named.clear();
         }
 
-        let frame = (is_news || self.owes_frame || request.even_if_empty).then(|| {
-            left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
-            self.owes_frame = false;
-            self.cut.clear();
-            let (reset, ended) = (self.reset.take(), self.take_ended());
-            let seal = self.seal(request, workbench);
-            Frame { reset, frontier: self.frontier.clone(), left, seal, sections, ended }
-        });
+        let frame = (is_news || self.owes_frame || request.even_if_empty)
+            .then(|| make_frame(self, left, sections, request, workbench));
         if self.reset.is_none() && !self.behind_reset.is_empty() {
             for query in std::mem::take(&mut self.behind_reset) {
                 self.subscribe(query.subscription, query.plan);
@@ -440,6 +428,40 @@ impl Stream {
         }
         Ok(())
     }
+}
+
+/// Returns where a frame ends in the shards that its `next` frontier lacks.
+#[inline]
+pub(super) fn leave_shards(
+    stream: &mut Stream,
+    mirrors: &dyn Mirrors,
+    end: &Frontier,
+    next: &Frontier,
+) -> Frontier {
+    if next.len() == end.len() {
+        return Frontier::default();
+    }
+    if !stream.sources.is_empty() {
+        stream.settle_sources(mirrors, end, next);
+    }
+    end.iter().filter(|(shard, _)| !next.contains(*shard)).collect()
+}
+
+/// The frame that ends where a stream now is.
+#[inline]
+pub(super) fn make_frame(
+    stream: &mut Stream,
+    left: Frontier,
+    sections: Vec<Section>,
+    request: &Request,
+    workbench: &mut Workbench,
+) -> Frame {
+    left.iter().for_each(|(shard, position)| stream.floors.raise(shard, position));
+    stream.owes_frame = false;
+    stream.cut.clear();
+    let (reset, ended) = (stream.reset.take(), stream.take_ended());
+    let seal = stream.seal(request, workbench);
+    Frame { reset, frontier: stream.frontier.clone(), left, seal, sections, ended }
 }
 
 /// The timestamp of the first change beyond the stride in any shard, if there is one.

@@ -28,7 +28,7 @@ impl DerefMut for LiveQueries {
 
 impl LiveQueries {
     /// The selections of the live queries, each with its binding.
-    pub(super) fn bindings(&self) -> impl Iterator<Item = (&Selection, &Binding)> {
+    pub(super) fn bindings(&self) -> impl Iterator<Item = (&Selection, &Binding)> + Clone {
         self.0.iter().flat_map(Query::aimed)
     }
 

@@ -142,6 +142,8 @@ pub struct Stream {
     backoff: group::Backoff,
     /// What its group found to be wrong while it was parked.
     broken: Option<crate::Broken>,
+    /// Whether its centre went far in the last frame with steps that a group looked at.
+    is_quick: bool,
 }
 
 /// One subscription, and how its query is evaluated.

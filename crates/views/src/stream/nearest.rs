@@ -135,6 +135,12 @@ impl Edge {
         Region::around(self.centre, radius, self.reach(), grid)
     }
 
+    /// A region that covers the same rows, and whose bounds are no use for a search. It takes no square root.
+    #[inline(always)]
+    pub fn loose_region(&self, grid: &Grid) -> Region {
+        Region { bounds: plane_of(self.centre, grid), circle: Some((self.centre, self.last)), room: None }
+    }
+
     /// A point north of the world stands for none.
     #[inline(always)]
     pub fn covers(&self, id: RowId, point: Point) -> bool {

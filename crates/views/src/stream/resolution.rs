@@ -1,7 +1,7 @@
 //! Shard resolution: which of the shards that a frame has read stay in the stream's next frontier.
 
 use super::Stream;
-use super::binding::Target;
+use super::binding::{Binding, Target};
 use super::cut::Cut;
 use super::draft::Draft;
 use super::follow::{Anchor, Whereabouts};
@@ -9,6 +9,7 @@ use super::part::Part;
 use super::request::Stop;
 use super::wants::Reads;
 use crate::Want;
+use crate::plan::Selection;
 use crate::work::Step;
 use smallvec::SmallVec;
 use zonedb_format::FeedFilter;
@@ -42,8 +43,15 @@ impl Resolution {
             return Ok(Self { frontier: draft.end.clone(), anchors, may_shrink: false });
         };
 
-        let (shards, may_shrink) = needed_shards(stream, draft, new, end, grid);
-        end.work.add(Step::Change, 2 * new.len() + 4 * shards.len());
+        let has_strays = walks().any(|walk| {
+            let owner = walk.anchors().find(|anchor| Some(anchor.row) == walk.binding.target.owner());
+            owner.is_some_and(|owner| walk.owned.iter().any(|place| owner.whereabouts != *place))
+        });
+        let sources = if draft.parts.iter().any(|part| part.is_snapshot) { &stream.sources[..] } else { &[] };
+        let bindings = draft.parts.iter().flat_map(|part| part.bindings(stream));
+        let owned = walks().flat_map(|walk| walk.owned.iter().copied());
+        let (shards, has_passing) = needed_shards((bindings, new), (owned, sources), end, grid);
+        let may_shrink = has_strays || has_passing;
         let is_whole = |shard: &ShardId| {
             end.get(*shard).is_some_and(|(mirror, _)| mirror.feed_filter == FeedFilter::ALL)
         };
@@ -85,14 +93,13 @@ fn tidy(shards: &mut Shards) {
 }
 
 /// The shards that the queries touch at the frame's end, in order, and whether some of those are needed only for now.
-fn needed_shards(
-    stream: &Stream,
-    draft: &Draft,
-    anchors: &[Anchor],
+/// `owned` has the places of rows that may be apart from their owners, and `sources` are those that its snapshots read.
+pub(super) fn needed_shards<'s>(
+    (bindings, anchors): (impl Iterator<Item = (&'s Selection, &'s Binding)> + Clone, &[Anchor]),
+    (owned, sources): (impl Iterator<Item = Whereabouts>, &[ShardId]),
     end: &Cut,
     grid: &Grid,
 ) -> (Shards, bool) {
-    let bindings = draft.parts.iter().flat_map(|part| part.bindings(stream));
     let areas: SmallVec<[_; 4]> =
         bindings.clone().filter_map(|(it, binding)| Some((it, binding.whole_region(it, grid)?))).collect();
     let mut shards: Shards = areas.iter().flat_map(|(_, region)| region.zones(grid)).collect();
@@ -101,15 +108,9 @@ fn needed_shards(
     tidy(&mut shards);
     let lasting = shards.len();
 
-    let mut has_strays = false;
-    for walk in draft.parts.iter().flat_map(|part| &part.walks) {
-        let owner = walk.anchors().find(|anchor| Some(anchor.row) == walk.binding.target.owner());
-        for &place in &walk.owned {
-            has_strays |= owner.is_some_and(|owner| owner.whereabouts != place);
-            let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) =
-                place;
-            shards.extend([from, place.shard()]);
-        }
+    for place in owned {
+        let (Whereabouts::Held(from) | Whereabouts::Moving { from, .. } | Whereabouts::Gone(from)) = place;
+        shards.extend([from, place.shard()]);
     }
     for expected in end.iter().flat_map(|(mirror, position)| mirror.expected_at(position)) {
         if bindings.clone().any(|(_, binding)| binding.target.owner() == Some(expected.owner))
@@ -120,7 +121,6 @@ fn needed_shards(
         }
     }
     tidy(&mut shards);
-    let sources = if draft.parts.iter().any(|part| part.is_snapshot) { &stream.sources[..] } else { &[] };
     let is_in_area = |Transit { row, .. }: &Transit| {
         areas.iter().any(|(it, area)| {
             it.reads(row.id) && area.holds(row.id, &row.cells) && it.passes_filters(row.id, &row.cells)
@@ -143,6 +143,7 @@ fn needed_shards(
         .collect();
     shards.extend(kept);
     tidy(&mut shards);
-    let may_shrink = has_strays || shards.len() > lasting;
-    (shards, may_shrink)
+    end.work.add(Step::Change, 2 * anchors.len() + 4 * shards.len());
+    let has_passing = shards.len() > lasting;
+    (shards, has_passing)
 }

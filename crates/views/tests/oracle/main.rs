@@ -9,6 +9,7 @@ mod definition;
 mod feeds;
 mod host;
 mod judge;
+mod marchers;
 mod neighbours;
 mod others;
 mod play;

@@ -2,6 +2,7 @@
 
 use crate::feeds::Feeds;
 use crate::judge::{Counts, judge};
+use crate::marchers::queries_on_march;
 use crate::others::queries_with_others;
 use crate::play::{Client, Kind, Play, Received};
 use crate::queries::{Select, queries_around, queries_in_throng};
@@ -30,6 +31,7 @@ impl Play {
     /// Each client watches the surroundings of one player or thing.
     fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let usual = if kind.is_dense { queries_in_throng } else { queries_around };
+        let usual = if kind.is_marching { queries_on_march } else { usual };
         Self::asking(if kind.follows_others { queries_with_others } else { usual }, kind, seed, configure)
     }
 

@@ -31,6 +31,10 @@ pub struct Kind {
     pub is_crowded: bool,
     /// Whether its crowd is that of `throng.ts`.
     pub is_dense: bool,
+    /// Whether it is that of `march.ts`.
+    pub is_marching: bool,
+    /// Whether a player with more than a few things moves ahead of them. The evaluator has no rule for that.
+    pub has_large_owners: bool,
     pub has_rooms: bool,
     /// Whether its queries have the conditions of `viewers.rs`.
     pub has_viewers: bool,
@@ -44,6 +48,8 @@ impl Kind {
     pub const SPARSE: Self = Self {
         is_crowded: false,
         is_dense: false,
+        is_marching: false,
+        has_large_owners: false,
         has_rooms: false,
         has_viewers: false,
         has_secrets: false,
@@ -238,13 +244,21 @@ impl Play {
     pub fn populated(random: SmallRng, queries: Vec<Vec<Select>>, kind: Kind) -> Self {
         let calls = if kind.is_crowded { include_str!("crowd.ts") } else { "" };
         let calls = if kind.is_dense { include_str!("throng.ts") } else { calls };
+        let calls = if kind.is_marching { include_str!("march.ts") } else { calls };
         let calls = &[calls, if kind.has_secrets { include_str!("secrets.ts") } else { "" }].concat();
         let mut play = match kind.has_rooms {
             true => Self::with_rooms(random, queries, calls, kind),
             false => Self::empty(random, queries, calls),
         };
         (play.world.is_crowded, play.world.is_dense) = (kind.is_crowded, kind.is_dense);
-        play.world.has_secrets = kind.has_secrets;
+        (play.world.has_secrets, play.world.is_marching) = (kind.has_secrets, kind.is_marching);
+        if kind.has_large_owners {
+            let limits = zonedb_shard::Limits { carried_bytes: 2048, ..Default::default() };
+            for shard in &mut play.world.shards {
+                *shard = zonedb_shard::Shard::new(shard.id(), GRID);
+                shard.lead(limits, play.random.random());
+            }
+        }
         for table in ["player", "guild", "thing"] {
             (1..=KEYS).for_each(|key| play.world.spawn(table, Key(key)));
         }

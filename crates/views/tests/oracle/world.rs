@@ -28,6 +28,8 @@ pub struct World {
     pub is_crowded: bool,
     /// Whether those of `throng.ts` take their place. No row then strays from the crowd.
     pub is_dense: bool,
+    /// Whether those of `march.ts` do. Most rows that cross then arrive at once.
+    pub is_marching: bool,
     /// Whether the game has the call of `secrets.ts`.
     pub has_secrets: bool,
     has_rooms: bool,
@@ -61,6 +63,7 @@ impl World {
             now: Moment(0),
             is_crowded: false,
             is_dense: false,
+            is_marching: false,
             has_secrets: false,
             has_rooms: game.schema.rooms().is_some(),
             closings: vec![Stamp(0); SHARDS],
@@ -89,6 +92,15 @@ impl World {
         let key = Key(random.random_range(1..=KEYS));
         let waiting = self.shards[usize::from(shard.0)].destinations();
         let to = waiting.get(random.random_range(0..waiting.len().max(1))).copied();
+        if self.is_marching && random.random_bool(0.8) {
+            let (from, to) = *[(1, 2), (2, 1)].map(|(a, b)| (ShardId(a), ShardId(b))).choose(random).unwrap();
+            self.call(from, "mill", "player", absent_player(from), []);
+            if random.random_bool(0.7) {
+                (0..3).for_each(|_| self.deliver(from, to));
+                self.acknowledge(from, to);
+                self.tend(to);
+            }
+        }
         match (random.random_range(0..20), to) {
             (0..8, Some(to)) => self.deliver(shard, to),
             (8..10, Some(to)) => self.acknowledge(shard, to),
@@ -98,7 +110,7 @@ impl World {
             (14, _) => self.call(GRID.shared_shard(), "restock", "ware", key, [Value::Int(key.0 as i64)]),
             _ => {
                 let absent = absent_player(shard);
-                if !self.is_crowded || !self.is_dense && random.random_bool(0.1) {
+                if !self.is_crowded || !(self.is_dense || self.is_marching) && random.random_bool(0.1) {
                     return self.call(shard, "stir", "player", absent, []);
                 }
                 let name = if let 1 | 2 = shard.0 { "mill" } else { "gather" };

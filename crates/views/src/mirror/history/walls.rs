@@ -48,7 +48,7 @@ impl History {
         &self,
         room: Room,
         numbers: Range<usize>,
-        &Watch { area, far_area, far_tables, .. }: &Watch,
+        watch @ &Watch { area, far_area, far_tables, .. }: &Watch,
     ) -> SmallVec<[(usize, &Mark, &Event); 32]> {
         let (mut hits, mut watched) = (self.hits_among(numbers), SmallVec::new());
         while let Some((block, wanted)) = hits.next_block() {
@@ -57,7 +57,7 @@ impl History {
             for index in bits(wanted & (near | far | !(block.placed | block.walled))) {
                 let (mark @ Mark { from, to, .. }, event) = (&block.marks[index], hits.event_at(index));
                 let is_in_room = || mark.rooms(event).contains(&Some(room));
-                if from.is_owner() | to.is_owner()
+                if watch.has_owner(*from) | watch.has_owner(*to)
                     || near >> index & 1 == 1 && from.is_in(area) | to.is_in(area) && is_in_room()
                     || far >> index & 1 == 1 && from.is_in(far_area) | to.is_in(far_area)
                 {

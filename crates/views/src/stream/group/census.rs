@@ -23,7 +23,6 @@ const ATTEMPTS: usize = 3;
 pub struct Census {
     pub tally: Tally,
     ranked: Vec<Ranked>,
-    hits: Vec<Hits>,
     /// The positioned rows that are on their way between the cut's zones, once a search has needed them.
     transits: Vec<(RowId, Point)>,
     has_transits: bool,
@@ -149,9 +148,9 @@ impl Pass<'_, '_> {
         ranked.clear();
         added.iter().for_each(|&(id, point)| count.add(id, point, ranked));
         removed.iter().try_for_each(|&(id, point)| count.remove(id, point, ranked, self.cut.work))?;
-        self.window.sift(selection, sight, &sieve, next..usize::MAX, &mut self.sheet.census.hits);
-        for block in (next / 64..self.sheet.census.hits.len()).rev() {
-            let Hits { near, moves, inside } = self.sheet.census.hits[block];
+        self.window.sift(selection, sight, &sieve, next..usize::MAX, &mut self.sheet.spare_hits);
+        for block in (next / 64..self.sheet.spare_hits.len()).rev() {
+            let Hits { near, moves, inside } = self.sheet.spare_hits[block];
             for bit in bits((near & !inside).reverse_bits()).map(|bit| 63 - bit) {
                 let change = self.seen((selection, sight), 64 * block + bit, moves >> bit & 1 == 1);
                 count.remove(change.id, change.to, &mut self.sheet.census.ranked, self.cut.work)?;

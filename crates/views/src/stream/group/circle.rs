@@ -107,7 +107,7 @@ impl Pass<'_, '_> {
             }
             let change = self.seen(reader, index, moves >> bit & 1 == 1);
             if !self.take_if_plain(reader, (index, change), edges, exceptions)? {
-                let [base, before, after] = &edges.map(|edge| Binding::from(edge.region(radius, grid)));
+                let [base, before, after] = &edges.map(|edge| Binding::from(edge.loose_region(grid)));
                 let change = self.window.change(index, reader.0, self.cut);
                 self.judge(index, reader.0, change.as_slice(), Bindings { base, before, after }, exceptions)?;
             }

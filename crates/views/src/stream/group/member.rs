@@ -11,7 +11,7 @@ use super::Groups;
 use super::others::Others;
 use super::seal::Seal;
 use super::shape::Shape;
-use crate::mirror::{PLANE, Room};
+use crate::mirror::{PLANE, Room, Watch};
 use crate::ring::distance;
 use crate::{Broken, Mirrors};
 use smallvec::SmallVec;
@@ -22,11 +22,11 @@ use zonedb_model::{Point, Position, Rect, RowId, ShardId, prefetch};
 use zonedb_protocol::Handles;
 
 /// A group cannot be interrupted within a member's turn, which looks at each of its shards.
-const SHARDS_MAX: usize = ShardBits::BITS as usize;
+pub const SHARDS_MAX: usize = ShardBits::BITS as usize;
 /// A window has room for steps of up to this many millimetres beyond its members' views.
 const STEP_MAX: i32 = 20_000;
 /// A nearest K in a dense crowd has less, or its window would hold mostly changes that it cannot see.
-const STEP_MIN: i32 = 4_000;
+pub const STEP_MIN: i32 = 4_000;
 /// In a frame with such a step, a nearest K can also come to reach this many times as far.
 const GROWTH_MAX: f64 = 1.2;
 
@@ -47,6 +47,8 @@ pub struct Member {
     pub(super) is_answered_ahead: bool,
     /// Whether a group has left a frame to its stream.
     pub(super) was_refused: bool,
+    /// See [`PATH_MIN`](super::travel::PATH_MIN).
+    pub(super) is_quick: bool,
     pub(super) broken: Option<Broken>,
     /// How far from the centre its group's window must reach.
     pub(super) span: i32,
@@ -88,6 +90,15 @@ impl Member {
             .iter()
             .flat_map(|it| &it.far)
             .map(|(zone, feed_filter)| (self.shards[*zone], *feed_filter))
+    }
+
+    /// The changes that may concern it, if those around its centre are all within `area`.
+    #[inline]
+    pub(super) fn watch(&self, area: Rect) -> Watch {
+        let mut watch =
+            Watch { area, room: self.room, ..self.others.as_ref().map(|it| it.watch).unwrap_or_default() };
+        watch.add_owner(self.anchor);
+        watch
     }
 
     pub fn has_centre(&self) -> bool {
@@ -244,6 +255,7 @@ impl Stream {
             home,
             is_answered_ahead: false,
             was_refused: false,
+            is_quick: self.is_quick,
             broken: None,
             span: 0,
             ranks: self
@@ -269,12 +281,16 @@ impl Stream {
 
     /// Takes the stream to where its member is, and returns its client's handles.
     pub fn unpark(&mut self, member: Member) -> Handles {
+        self.is_quick = member.is_quick;
         match &member.others {
             Some(_) => {
                 self.anchors.copy_from_slice(&member.anchors());
                 self.backoff.note(!member.positions().eq(self.frontier.iter()), member.was_refused);
             }
-            None => self.anchors[0].point = Some(member.centre),
+            None => {
+                let (anchor, home) = (&mut self.anchors[0], member.shards[usize::from(member.home)]);
+                (anchor.point, anchor.whereabouts) = (Some(member.centre), Whereabouts::Held(home));
+            }
         }
         let Member { shards, shape, anchor, centre, room, at, seal, ranks, handles, broken, .. } = member;
         // These have left the cache since its last visit, and are waited for together.
@@ -283,7 +299,11 @@ impl Stream {
             prefetch(&query.bindings[..]);
         }
         self.last_seal.take_back(seal, &shards);
-        self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
+        if self.frontier.len() == shards.len() {
+            self.frontier.positions_mut().zip(at).for_each(|(position, at)| *position = at);
+        } else {
+            self.frontier = shards.into_iter().zip(at).collect();
+        }
         (self.broken, self.owes_frame) = (broken, self.owes_frame || broken.is_some());
         let mut ranks = ranks.into_iter();
         for Query { plan, bindings, bands, .. } in self.live.iter_mut() {

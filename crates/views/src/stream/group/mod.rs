@@ -4,8 +4,8 @@
 //! positions are out of date. Members that read the same shards form a [`Group`] for one turn. They share one cut, one
 //! `window` of changes, one frame head and one request for closings.
 //!
-//! A group takes only the frames in which no shard joins or leaves, and each anchor stays in its zone. It judges hard
-//! changes with the same `Section` and `Rim` as a walk does. It moves a member only once that member's frame is certain, so
+//! In nearly all frames no shard joins or leaves, and each anchor stays in its zone. `travel` has the others. A group judges
+//! hard changes with the same `Section` and `Rim` as a walk does. It moves a member only once that member's frame is certain, so
 //! it may refuse any frame at any point. The stream then takes an ordinary turn.
 
 mod backoff;
@@ -22,13 +22,15 @@ mod seal;
 mod seen;
 mod shape;
 mod transits;
+mod travel;
 mod walls;
 mod window;
 
 pub(super) use backoff::Backoff;
-pub use member::Member;
+pub use member::{Member, Shards};
 pub use resting::Unpassed;
 pub use seal::Sealing;
+pub use travel::Travels;
 
 use super::cut::Cut;
 use super::kept::{FrontierHash, check_rim};
@@ -38,7 +40,7 @@ use super::{Closing, TokenKeys};
 use crate::mirror::{Mark, Watch};
 use crate::work::Step;
 use crate::{Limits, Mirrors};
-use member::Shards;
+use member::ShardBits;
 use others::{Update, Updates};
 use pass::{Content, Pass, Sheet};
 use shape::{Kind, Shape, Shapes};
@@ -47,6 +49,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use transits::Transits;
+use travel::{PATH_MIN, Route};
 use window::{Index, Numbers, Window};
 use zonedb_format::FeedFilter;
 use zonedb_model::planted::Bug;
@@ -81,6 +84,8 @@ pub struct Groups {
 /// The members of a group that is about to be served.
 pub struct Roster {
     shards: Shards,
+    /// Those of them that the members have yet to read. See [`Roster::join`].
+    joined: ShardBits,
     /// The earliest and the latest of their positions.
     low: Places,
     high: Places,
@@ -92,6 +97,8 @@ pub struct Roster {
     centres: Rect,
     /// Whether any has [far zones](Member::far_zones).
     pub has_others: bool,
+    /// Whether any is quick. See [`Roster::watch_path`].
+    pub has_quick: bool,
     /// What they read of the shared shard.
     shared_filter: FeedFilter,
     /// The address of the last shape that this has taken in.
@@ -105,13 +112,15 @@ impl Roster {
         let [area, centres] = [first.span, 0].map(|radius| Rect::around(first.centre, radius));
         Self {
             shards: Shards::from_slice(shards),
+            joined: 0,
             low: Places::from_slice(at),
             high: Places::from_slice(at),
-            watch: Watch { area, room: first.room, ..others.as_ref().map(|it| it.watch).unwrap_or_default() },
+            watch: first.watch(area),
             has_centres: shape.has_centre,
             widest_radius: shape.radius,
             centres,
             has_others: others.is_some(),
+            has_quick: first.is_quick,
             shared_filter: shape.shared_filter,
             last_shape: Arc::as_ptr(shape).addr(),
         }
@@ -134,6 +143,8 @@ impl Roster {
         if !Bug::GroupWatchesOnlyItsFirst.is_planted() {
             self.watch.area = self.watch.area.joined(Rect::around(member.centre, member.span));
         }
+        self.watch.add_owner(member.anchor);
+        self.has_quick |= member.is_quick;
         self.centres = self.centres.joined(Rect::around(member.centre, 0));
         self.widest_radius = self.widest_radius.max(member.shape.radius);
         if let Some(others) = &member.others {
@@ -209,6 +220,10 @@ pub struct Advance {
     sections: Range<u32>,
     /// Whether the client would learn more from it than a later frontier.
     pub is_news: bool,
+    /// Whether the member's centre has crossed a border, or its view has changed zones. See [`Group::travels`].
+    pub has_travelled: bool,
+    /// Whether its centre has ended in another zone.
+    has_crossed: bool,
     /// When the oldest of its real transactions was mirrored. It has none if it passes only closings.
     pub oldest: Option<Moment>,
     /// The work that it has taken so far.
@@ -241,7 +256,10 @@ impl Groups {
             latest.raise(mirror.shard, grid, mirror.history.stamp_at(position));
         }
         let Self { index, masked, sheet, head, sections, .. } = self;
-        let window = Window::new((index, masked), &cut, &roster.low, roster.watch, grid, limits)?;
+        let mut window = Window::new((index, masked), &cut, &roster.low, roster.watch, grid, limits)?;
+        if roster.joined != 0 {
+            window.join(roster.joined, &cut, grid);
+        }
         sheet.clear();
         sections.clear();
         head.set(&cut.frontier);
@@ -272,6 +290,25 @@ impl<'a> Group<'a> {
     /// and must take an ordinary turn.
     #[inline]
     pub fn advance(&mut self, member: &mut Member, limits: &Limits, budget: Duration) -> Option<Advance> {
+        self.sheet.route = Route::Plain;
+        let lacks_shards = member.shards.len() < self.end.len();
+        if lacks_shards {
+            self.add_joined_zones(member);
+        }
+        let advance = self.advance_in_all_shards(member, limits, budget);
+        if lacks_shards && advance.is_none() {
+            self.take_back_joined_zones(member);
+        }
+        advance
+    }
+
+    #[inline(always)]
+    fn advance_in_all_shards(
+        &mut self,
+        member: &mut Member,
+        limits: &Limits,
+        budget: Duration,
+    ) -> Option<Advance> {
         let start = match self.start {
             Some(start) if self.start_at[..] == member.at[..] => start,
             _ => self.begin_at(&member.at)?,
@@ -288,6 +325,9 @@ impl<'a> Group<'a> {
         } else if start.first < self.window.len() {
             stepped = self.make_sections(member, (&start, &[]), limits, budget);
         }
+        let new_home = if let Route::Travelled { home } = self.sheet.route { Some(home) } else { None };
+        // An earlier cut than expected has left out the step for which the zones were joined.
+        let stepped = stepped.filter(|_| self.window.joined == 0 || new_home.is_some());
         if stepped.is_some() && !member.ranks.is_empty() {
             self.pass_unread_rims(member, start.span);
         }
@@ -304,7 +344,14 @@ impl<'a> Group<'a> {
         }
         let sections = sections..self.sections.len() as u32;
         let is_news = has_stepped || !sections.is_empty();
-        Some(Advance { sections, is_news, oldest: start.oldest_unsent, cost: self.cut.work.take() })
+        Some(Advance {
+            sections,
+            is_news,
+            has_travelled: new_home.is_some(),
+            has_crossed: new_home.is_some_and(|home| std::mem::replace(&mut member.home, home) != home),
+            oldest: start.oldest_unsent,
+            cost: self.cut.work.take(),
+        })
     }
 
     /// Takes along the rims of the selections that have read no change, if the window would have had any that concerns them.
@@ -419,7 +466,12 @@ impl<'a> Group<'a> {
             budget,
         };
         if shape.has_centre {
-            pass.follow_anchor(member.home, shape)?;
+            let followed = pass.follow_anchor(member.home, shape);
+            if let Some(step) = pass.sheet.steps.last() {
+                member.is_quick =
+                    centre.distance_squared(step.to) >= (PATH_MIN * PATH_MIN) as u64 && member.room.is_none();
+            }
+            followed?;
         }
         let mut reaches = SmallVec::<[_; 2]>::new();
         for (id, forms) in &shape.queries {

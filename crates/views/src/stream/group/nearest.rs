@@ -11,11 +11,11 @@ use super::super::nearest::{Edge, Nearest, Rim};
 use super::super::scan::cells_at;
 use super::super::section::{Bindings, Exceptions};
 use super::member::Rank;
-use super::pass::{CLOSING, Pass};
+use super::pass::{CLOSING, Pass, Sheet};
 use super::seen::Seen;
 use super::window::{Hits, Sight};
 use crate::plan::Selection;
-use crate::ring::{Ring, lowest};
+use crate::ring::{Ring, Sieve, bits, lowest};
 use crate::work::Step;
 use smallvec::SmallVec;
 use zonedb_model::{Point, prefetch, rare};
@@ -34,8 +34,9 @@ struct Progress<'r> {
     /// Where the result ended at the frame's start, and where it does now.
     base: Edge,
     edge: Edge,
-    /// Nothing outside it matters, and the client holds every row inside it.
+    /// See [`Ring::moved`]. The client holds every row inside the ring.
     ring: Ring,
+    base_edge: Option<Sieve>,
     exceptions: Exceptions,
     /// The first entry, and the first step, that it has not taken.
     next: usize,
@@ -78,6 +79,7 @@ impl Pass<'_, '_> {
             base,
             edge: base,
             ring,
+            base_edge: None,
             exceptions,
             next,
             next_step: 0,
@@ -101,6 +103,18 @@ impl Pass<'_, '_> {
         let step = self.sheet.steps.get(it.next_step).filter(|_| self.window.len() > SIFTED_AT_ONCE);
         let end = step.map_or(usize::MAX, |step| step.entry + 1);
         self.window.sift(it.selection, it.sight, &it.ring.sieve(), it.next..end, &mut self.sheet.hits);
+        if let Some(sieve) = &it.base_edge {
+            let Sheet { hits, spare_hits, .. } = &mut *self.sheet;
+            self.window.sift(it.selection, it.sight, sieve, it.next..end, spare_hits);
+            hits.iter_mut().zip(spare_hits).skip(it.next / 64).for_each(|(all, more)| all.near |= more.near);
+        }
+        if it.edge.centre != it.base.centre {
+            // Most changes are now exceptions, whose events have left the cache.
+            let hits = self.sheet.hits.iter().enumerate().skip(it.next / 64);
+            let near =
+                hits.flat_map(|(block, it)| bits(it.near & !it.inside).map(move |bit| 64 * block + bit));
+            near.for_each(|index| prefetch(self.window.entries[index].event));
+        }
         for block in it.next / 64..self.sheet.hits.len() {
             let (Hits { near, moves, inside }, lone) = (self.sheet.hits[block], self.window.lone(block));
             let steps = self.sheet.steps[it.next_step..].iter().take_while(|step| step.entry / 64 <= block);
@@ -195,8 +209,7 @@ impl Pass<'_, '_> {
     #[inline(never)]
     fn replace_rim(&mut self, it: &mut Progress, centre: Point) -> Option<Option<Reach>> {
         self.load_rim(it.reader(), it.radius, it.rim, Edge { centre, ..it.edge }, it.next)?;
-        let (ring, base) = (it.rim.ring(), it.base.region(it.radius, self.grid).edge());
-        it.ring = Ring { inner: it.ring.joined(ring).inner, outer: base.joined(ring).outer, ..ring };
+        (it.ring, it.base_edge) = it.ring.moved(it.base.region(it.radius, self.grid).edge(), it.rim.ring());
         self.check_budget().and(it.rim.last())
     }
 
@@ -213,7 +226,7 @@ impl Pass<'_, '_> {
 
     #[inline(never)]
     fn judge_exception(&mut self, it: &mut Progress, index: usize, before: Edge) -> Option<()> {
-        let binding = |edge: Edge| Binding::from(edge.region(it.radius, self.grid));
+        let binding = |edge: Edge| Binding::from(edge.loose_region(self.grid));
         let (base, before, after) = (&binding(it.base), &binding(before), &binding(it.edge));
         let is_read = it.selection.reads(self.window.entries[index].mark.id);
         let change = is_read.then(|| self.window.change(index, it.selection, self.cut)).flatten();

@@ -59,6 +59,7 @@ impl Others {
                 (Kind::Bound(None), Target::Area(region)) if region.bounds.size() > 0 => {
                     watch.add_far(region.bounds, &selection.tables)
                 }
+                (Kind::Bound(_), Target::Owner(owner)) => watch.add_owner(*owner),
                 _ => {}
             }
             if let Kind::Bound(_) = form.kind {

@@ -12,6 +12,7 @@ use super::member::Rank;
 use super::others::{Others, Update};
 use super::seen::Memo;
 use super::shape::{Form, Kind, Shape};
+use super::travel::Route;
 use super::window::{Entry, Hits, Window};
 use crate::mirror::{self, Packed, Spot};
 use crate::plan::Selection;
@@ -67,9 +68,11 @@ pub struct Sheet {
     pub fixed: Reading,
     /// For the present member: the steps of its centre, and the entries of its anchor and of the rows which that owns.
     pub steps: Vec<Step>,
-    own: Vec<usize>,
+    pub own: Vec<usize>,
+    pub route: Route,
     /// For its present selection.
     pub hits: Vec<Hits>,
+    pub spare_hits: Vec<Hits>,
 }
 
 impl Sheet {
@@ -164,11 +167,12 @@ pub struct Pass<'p, 'a> {
 }
 
 impl<'a> Pass<'_, 'a> {
-    /// Finds the changes of the anchor and of its rows. Fails unless they all stay in the zone `home`, and a circle of
-    /// the shape's radius around the anchor stays in its zones. Also fails if the anchor gives its filters other values.
+    /// Finds the changes of the anchor and of its rows, which begin in the zone `home`. Fails if the anchor gives its
+    /// filters other values, or travels in a way that the group cannot follow.
     #[inline(always)]
     pub fn follow_anchor(&mut self, home: u8, shape: &Shape) -> Option<()> {
         let (Sheet { steps, own, .. }, spot) = (&mut *self.sheet, Spot::with(self.anchor));
+        let mut stays_home = true;
         for index in self.window.around_row(self.anchor).filter(|index| *index >= self.first) {
             let entry @ Entry { mark, event, zone, .. } = self.window.entries[index];
             if mark.id != self.anchor && mark.from != spot && mark.to != spot || own.last() == Some(&index) {
@@ -176,32 +180,32 @@ impl<'a> Pass<'_, 'a> {
             }
             own.push(index);
             let is_local = mark.update().is_some() || event.kind == mirror::Kind::Local;
-            if !(is_local && zone == home) && event.kind != mirror::Kind::Emit {
+            stays_home &= is_local && zone == home || event.kind == mirror::Kind::Emit;
+            if mark.id != self.anchor || !is_local && event.is_arrival() {
+                continue;
+            }
+            if shape.is_aimed_anew_by(mark) && !Bug::GroupIgnoresViewersColumn.is_planted() {
                 return None;
             }
-            if mark.id == self.anchor
-                && shape.is_aimed_anew_by(mark)
-                && !Bug::GroupIgnoresViewersColumn.is_planted()
-            {
-                return None;
-            }
-            if mark.id == self.anchor && mark.from != mark.to {
+            if mark.from != mark.to {
                 let to = Some(mark.to.point()).filter(|to| (mark.from.point().y | to.y) >= 0)?;
                 steps.push(Step { entry: index, time: entry.time(), to });
             }
         }
-        if steps.is_empty() { Some(()) } else { self.check_steps(shape.radius) }
+        if stays_home && (steps.is_empty() || self.keeps_zones(shape.radius)?) {
+            return (self.window.joined == 0).then_some(());
+        }
+        self.travel(home, shape)
     }
 
+    /// Whether a circle of this radius overlaps the same zones after each step. Fails if the window may lack a step.
     #[inline(never)]
-    fn check_steps(&self, radius: i32) -> Option<()> {
-        let around = |centre| Region::around(centre, radius, None, self.grid);
+    pub(super) fn keeps_zones(&self, radius: i32) -> Option<bool> {
+        let (steps, around) = (&self.sheet.steps, |centre| Region::around(centre, radius, None, self.grid));
+        self.cut.work.add(Price::Change, steps.len());
         // The window has the anchor's next change only if that begins within it.
-        let stays = |step: &Step| {
-            self.window.holds(step.to, 0) && around(self.centre).has_zones_of(&around(step.to), self.grid)
-        };
-        self.cut.work.add(Price::Change, self.sheet.steps.len());
-        self.sheet.steps.iter().all(stays).then_some(())
+        steps.iter().all(|step| self.window.has_area(step.to, 0)).then_some(())?;
+        Some(steps.iter().all(|step| around(self.centre).has_zones_of(&around(step.to), self.grid)))
     }
 
     /// Lists the ops of one selection. A nearest K takes the next of `ranks`, and adds where it ends to `reaches`.

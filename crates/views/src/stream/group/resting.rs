@@ -3,7 +3,7 @@
 //! The answer only decides when the member has its next turn, so no frame can be wrong for it.
 
 use super::Member;
-use crate::mirror::{Mirror, PLANE, Watch};
+use crate::mirror::{Mirror, PLANE};
 use crate::work::{Step, Work};
 use zonedb_model::{Moment, Rect};
 
@@ -45,8 +45,7 @@ impl Member {
         // It needs no room for a step, which would begin at its centre.
         let area = Rect::around(self.centre, self.span.min(self.shape.radius));
         let area = area.within(if self.room.is_some() { PLANE } else { grid.world() });
-        let (watch, mut is_watched) =
-            (Watch { area, room: self.room, ..others.map(|it| it.watch).unwrap_or_default() }, false);
+        let (watch, mut is_watched) = (self.watch(area), false);
         let numbers = history.numbers(position, head);
         work.add(Step::Change, 1);
         work.add(Step::Point, 2 * numbers.len());

@@ -5,6 +5,7 @@ use super::super::cut::Cut;
 use super::super::nearest::Rim;
 use super::super::reader::Time;
 use super::super::section::Change;
+use super::member::ShardBits;
 use super::walls::mask_other_rooms;
 use crate::Limits;
 use crate::mirror::{Event, Kind, Mark, PLANE, Packed, Spot, Watch};
@@ -124,6 +125,9 @@ pub struct Window<'a> {
     /// For each zone, the number of the first change after its start.
     firsts: Numbers,
     pub entries: Vec<Entry<'a>>,
+    /// The zones that join in this frame, and the points elsewhere at which they have put a row or an event.
+    pub joined: ShardBits,
+    pub foreign: Vec<Point>,
     index: &'a mut Index,
     work: &'a Work,
 }
@@ -174,7 +178,7 @@ impl<'a> Window<'a> {
         }
         index.spare[1] = emptied(later);
         index.fill(&entries);
-        Some(Self { watch, world, firsts, entries, index, work })
+        Some(Self { watch, world, firsts, entries, joined: 0, foreign: Vec::new(), index, work })
     }
 
     #[inline]
@@ -199,9 +203,15 @@ impl<'a> Window<'a> {
         self.firsts[usize::from(zone)] + offset as usize >= numbers[usize::from(zone)]
     }
 
-    /// Whether it has every change within this distance of a point.
+    /// Whether it has every change within this distance of a point, and a selection would read them all.
     #[inline]
     pub fn holds(&self, centre: Point, radius: i32) -> bool {
+        let is_near = |point: &Point| centre.distance_squared(*point) <= (radius as u64).pow(2);
+        self.has_area(centre, radius) && !self.foreign.iter().any(is_near)
+    }
+
+    #[inline]
+    pub fn has_area(&self, centre: Point, radius: i32) -> bool {
         let area = Rect::around(centre, radius).within(self.world);
         area.within(self.watch.area) == area
     }

@@ -24,9 +24,6 @@ use zonedb_model::planted::Bug;
 use zonedb_model::schema::{Field, MinRevision};
 use zonedb_model::{Cells, Position, Rect, RowId, Value, rare};
 
-/// The base gets a ring of its own once it would make the walk's this many times wider.
-const LONG_STEP_TIMES: f64 = 1.25;
-
 /// A row that decides what a selection is about.
 pub struct BindingRow {
     pub anchor: Anchor,
@@ -192,16 +189,7 @@ impl Walk {
     pub(super) fn watch(&mut self, area: Rect, ring: Ring) {
         let both = [self.watched, area].into_iter().filter(|area| area.size() > 0);
         self.watched = both.reduce(Rect::joined).unwrap_or_default();
-        // Only the changes in the base and in the present result matter, however long the path between them.
-        let base = self.base.target.region().edge();
-        let (inner, outer) = (self.ring.joined(ring).inner, base.joined(ring).outer);
-        // One circle around both ends of a long path would hold far more changes than the two views do.
-        let is_long = outer > LONG_STEP_TIMES * ring.outer;
-        if is_long {
-            rare!("gateway: a view takes a long step");
-        }
-        self.ring = Ring { inner, outer: if is_long { ring.outer } else { outer }, ..ring };
-        self.base_edge = is_long.then(|| base.sieve());
+        (self.ring, self.base_edge) = self.ring.moved(self.base.target.region().edge(), ring);
     }
 
     /// Takes the changes that the aiming rows have at `time`.
