@@ -106,6 +106,8 @@ struct Crowd {
     bystanders_delay: Duration,
     /// How often streams were reset, in a test that allows it.
     resets: Option<u64>,
+    /// The thread has no time to spare, however little its own work takes.
+    is_full: bool,
     /// The clients that were sent elsewhere.
     handed_over: Vec<(ConnectionId, Result<GatewayId, Dismissal>)>,
 }
@@ -165,6 +167,7 @@ impl Crowd {
             refusals: 0,
             bystanders_delay: Duration::ZERO,
             resets: None,
+            is_full: false,
             handed_over: Vec::new(),
             steps: vec![Vec::new(); PLAYERS as usize],
         };
@@ -201,9 +204,9 @@ impl Crowd {
             let due = self.rig.gateway.poll(now);
             self.carry_out();
             let work = Duration::from_nanos(self.rig.gateway.metrics().work_nanos - before) * slowness;
-            self.rig.gateway.on_worked(work);
             self.rig.now =
                 (now + work.max(Duration::from_micros(1))).max(due.min(now + Duration::from_millis(1)));
+            self.rig.gateway.on_worked(if self.is_full { self.rig.now - now } else { work });
         }
     }
 
@@ -405,7 +408,10 @@ fn a_gateway_that_can_afford_one_frame_a_turn_carries_a_crowd() {
 #[test]
 fn a_gateway_with_room_shortens_its_tick_and_lengthens_it_when_it_has_none() {
     let mut crowd = Crowd::new();
-    for (slowness, delay_ms) in [(0, 0..26), (12, 45..108), (15, 60..144), (0, 0..26)] {
+    for (slowness, is_full, delay_ms) in
+        [(0, false, 0..26), (12, false, 45..108), (12, true, 60..144), (0, false, 0..26)]
+    {
+        crowd.is_full = is_full;
         crowd.measure(600, 2, slowness);
         assert!(delay_ms.contains(&crowd.bystanders_delay.as_millis()), "{:?}", crowd.bystanders_delay);
         assert_eq!(crowd.refusals, 0);
@@ -416,9 +422,14 @@ fn a_gateway_with_room_shortens_its_tick_and_lengthens_it_when_it_has_none() {
 #[test]
 fn the_default_configuration_keeps_the_rate_of_frames_within_bounds() {
     let mut crowd = Crowd::new();
-    for (step_every_ms, slowness, frames_a_second) in
-        [(600, 0, 70..=80), (50, 0, 70..=80), (600, 12, 17..=19), (600, 15, 13..=14), (600, 0, 70..=80)]
-    {
+    for (step_every_ms, slowness, is_full, frames_a_second) in [
+        (600, 0, false, 70..=80),
+        (50, 0, false, 70..=80),
+        (600, 12, false, 17..=19),
+        (600, 12, true, 13..=14),
+        (600, 0, false, 70..=80),
+    ] {
+        crowd.is_full = is_full;
         crowd.measure(step_every_ms, 1, slowness);
         crowd.measure(step_every_ms, 1, slowness);
         assert!(frames_a_second.contains(&(crowd.frames / PLAYERS)), "{} frames", crowd.frames);
