@@ -46,7 +46,7 @@ impl Parked {
     /// Looks at the mirrors that have changed since the last look.
     #[inline]
     fn is_unconcerned(&mut self, cx: &mut Context, feeds: &mut Feeds) -> bool {
-        for (place, (shard, _)) in self.member.positions().enumerate() {
+        for (place, shard) in self.member.shards_from_home() {
             let summary = feeds.summary(shard);
             if summary.was_troubled {
                 return false;

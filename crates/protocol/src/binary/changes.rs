@@ -1,10 +1,10 @@
 //! Writes a frame that has only changes straight into its full form, with no [`Frame`] in between.
 
 use super::{FRAME, decode_server};
-use crate::{FRONTIER_TAG_BYTES, Frame, Reset, ServerMessage, SubscriptionId};
+use crate::{FRONTIER_TAG_BYTES, Frame, ServerMessage, SubscriptionId};
 use bytes::Bytes;
 use zonedb_model::Frontier;
-use zonedb_model::codec::{self, put_varint};
+use zonedb_model::codec::put_varint;
 
 /// All that comes before the seal. Frames with the same end share it.
 #[derive(Default)]
@@ -31,7 +31,14 @@ pub struct FrameWriter<'o> {
 impl FrameHead {
     pub fn set(&mut self, frontier: &Frontier) {
         self.0.clear();
-        codec::append(&(FRAME, None::<Reset>, frontier, Frontier::default()), &mut self.0);
+        let (no_reset, none_left) = (0, 0);
+        self.0.extend_from_slice(&[FRAME, no_reset]);
+        put_varint(frontier.len() as u64, &mut self.0);
+        for (shard, position) in frontier.iter() {
+            put_varint(shard.0.into(), &mut self.0);
+            put_varint(position.0, &mut self.0);
+        }
+        self.0.push(none_left);
     }
 
     /// Begins a frame with so many sections at the end of `out`. It has a frontier tag, or a whole seal.

@@ -631,12 +631,19 @@ impl History {
             }
             return;
         }
-        let (mut hits, corners) =
-            (self.hits_among(numbers), [self.stripes.of(area.min), self.stripes.of(area.max)]);
+        // A zone that is read only for a friend's sake matters only for what leaves it, and for owned rows.
+        let is_reached = watch.reaches(self.stripes.area());
+        let corners = is_reached.then(|| [self.stripes.of(area.min), self.stripes.of(area.max)]);
+        let mut hits = self.hits_among(numbers);
         while let Some((block, wanted)) = hits.next_block() {
             let first = (hits.rest.start - 1) / BLOCK * BLOCK;
-            let near = if wanted.count_ones() > TESTED_SINGLY { block.between(corners) } else { wanted };
-            if hits.rest.len() > TESTED_SINGLY as usize {
+            let near = match corners {
+                None if wanted & (block.abroad | block.owned) == 0 => continue,
+                None => block.abroad,
+                Some(corners) if wanted.count_ones() > TESTED_SINGLY => block.between(corners),
+                Some(_) => wanted,
+            };
+            if let Some(corners) = corners.filter(|_| hits.rest.len() > TESTED_SINGLY as usize) {
                 // A late group's blocks have left the cache.
                 let next = self.block(hits.rest.start);
                 bits(next.between(corners)).for_each(|index| prefetch(&next.marks[index].id));
@@ -644,7 +651,7 @@ impl History {
                     self.block(hits.rest.start + BLOCK).prefetch_index(corners);
                 }
             }
-            let far = block.of_table_bits(far_tables);
+            let far = block.of_table_bits(far_tables) & if is_reached { wanted } else { near };
             let owned = if wanted & block.owned == 0 { 0 } else { block.of_owners(watch) };
             for index in bits(wanted & (near | far | owned)) {
                 let mark @ Mark { from, to, .. } = &block.marks[index];

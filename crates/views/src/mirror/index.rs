@@ -56,6 +56,8 @@ pub struct Watch {
     pub far_tables: u8,
     /// By an owner's first share, a bit for its second. Each crossing has two changes for each row that the player owns.
     pub owners: [u16; OWNER_SHARES],
+    /// A bit for each first share that has any.
+    pub first_shares: u16,
 }
 
 impl Watch {
@@ -63,6 +65,7 @@ impl Watch {
     pub fn add_owner(&mut self, owner: RowId) {
         let [first, second] = shares_of_owner(Spot::with(owner));
         self.owners[first] |= 1 << second;
+        self.first_shares |= 1 << first;
     }
 
     /// Whether a place may be with one of its owners.
@@ -74,6 +77,15 @@ impl Watch {
         }
     }
 
+    /// Whether either of its areas overlaps a zone.
+    #[inline(always)]
+    pub fn reaches(&self, zone: Rect) -> bool {
+        let overlaps = |Rect { min, max }: Rect| {
+            (min.x < zone.max.x) & (zone.min.x < max.x) & (min.y < zone.max.y) & (zone.min.y < max.y)
+        };
+        overlaps(self.area) || self.far_tables != 0 && overlaps(self.far_area)
+    }
+
     pub fn add_far(&mut self, area: Rect, tables: &[TableId]) {
         let bits = tables.iter().fold(0, |all, table| all | 1 << (usize::from(table.0) % TABLES));
         self.join_far(&Self { far_area: area, far_tables: bits, ..*self });
@@ -82,6 +94,7 @@ impl Watch {
     /// Takes in all that the other watches beside its `area`.
     pub fn join_far(&mut self, other: &Self) {
         self.owners.iter_mut().zip(other.owners).for_each(|(own, other)| *own |= other);
+        self.first_shares |= other.first_shares;
         if other.far_tables != 0 {
             self.far_area =
                 if self.far_tables == 0 { other.far_area } else { self.far_area.joined(other.far_area) };
@@ -99,6 +112,8 @@ pub struct Block {
     pub walled: u64,
     /// Those that come from an owner or go to one.
     pub owned: u64,
+    /// Those that come from a position in another zone, or go to one.
+    pub abroad: u64,
     /// Those that are the only change of their transaction.
     pub lone: u64,
     /// The updates that leave their rows where they are.
@@ -177,6 +192,7 @@ impl Block {
             placed,
             walled: 0,
             owned: 0,
+            abroad: 0,
             lone,
             in_place: 0,
             verdicts,
@@ -206,6 +222,7 @@ impl Block {
                 let (column, row) = stripes.of(spot.point());
                 self.columns[column] |= 1 << index;
                 self.rows[row] |= 1 << index;
+                self.abroad |= u64::from(!spot.is_in(stripes.zone)) << index;
             } else if !spot.is_in_room() {
                 self.add_owner(index, spot);
                 self.owned |= u64::from(spot.is_owner()) << index;
@@ -239,7 +256,8 @@ impl Block {
     #[inline(never)]
     pub fn of_owners(&self, watch: &Watch) -> u64 {
         let [firsts, seconds] = &self.owners;
-        let shares = firsts.iter().zip(watch.owners).filter(|(marks, _)| **marks & self.owned != 0);
+        let shares = bits(watch.first_shares.into()).map(|it| (&firsts[it], watch.owners[it]));
+        let shares = shares.filter(|(marks, _)| **marks & self.owned != 0);
         let of_share =
             |(marks, share): (&u64, u16)| bits(share.into()).fold(0, |all, it| all | marks & seconds[it]);
         shares.map(of_share).fold(0, |all, marks| all | marks) & self.owned

@@ -138,11 +138,19 @@ impl Others {
         Some(last_news)
     }
 
-    /// Whether the shard at this place has changed one of its rows after `position`.
+    /// Whether the shard at this place has changed one of its rows after `position`, in a way that its client may see.
     #[inline]
-    pub fn follows_a_change(&self, zone: usize, mirror: &Mirror, position: Position, work: &Work) -> bool {
+    pub fn follows_a_change(
+        &self,
+        shape: &Shape,
+        zone: usize,
+        (mirror, position): (&Mirror, Position),
+        work: &Work,
+    ) -> bool {
         let mut here = self.followed.iter().filter(|it| it.zone == zone);
-        here.any(|it| it.changes(mirror, position, work).next().is_some())
+        here.any(|it| {
+            it.changes(mirror, position, work).any(|(mark, event)| self.is_news(it, shape, mark, event))
+        })
     }
 
     /// Call it once the frame that has these is certain.

@@ -5,7 +5,7 @@
 use super::Member;
 use crate::mirror::{Mirror, PLANE};
 use crate::work::{Step, Work};
-use zonedb_model::{Moment, Rect};
+use zonedb_model::{Moment, Rect, ShardId};
 
 /// Beyond so many transactions a turn is cheaper than looking through them again and again.
 const UNPASSED_MAX: u64 = 128;
@@ -27,6 +27,13 @@ impl Member {
         !self.is_answered_ahead
     }
 
+    /// Its shards with their places, beginning with its centre's, which is the likeliest to have something for it.
+    #[inline]
+    pub fn shards_from_home(&self) -> impl Iterator<Item = (usize, ShardId)> {
+        let home = usize::from(self.home);
+        (home..self.shards.len()).chain(0..home).map(|place| (place, self.shards[place]))
+    }
+
     /// Takes the place of one of its [shards](Self::positions), with that shard's mirror.
     #[inline]
     pub fn unpassed(&self, place: usize, mirror: &Mirror, work: &Work) -> Unpassed {
@@ -38,7 +45,7 @@ impl Member {
         if !(history.oldest()..head).contains(&position)
             || head.0 - position.0 > UNPASSED_MAX
             || mirror.shard == grid.shared_shard()
-            || others.is_some_and(|it| it.follows_a_change(place, mirror, position, work))
+            || others.is_some_and(|it| it.follows_a_change(&self.shape, place, (mirror, position), work))
         {
             return Unpassed::Other;
         }
