@@ -195,8 +195,8 @@ pub struct Group<'a> {
     answered: Frontier,
     /// The latest change beyond the cut of a row that some member follows, and may see.
     last_news: Option<Stamp>,
-    /// Whether all the members begin where the window does.
-    begin_together: bool,
+    /// Where the window begins.
+    low: Places,
     /// Where the last member began.
     start: Option<Start>,
     start_at: Places,
@@ -278,7 +278,7 @@ impl Groups {
             latest,
             answered,
             last_news: None,
-            begin_together: roster.low == roster.high,
+            low: Places::from_slice(&roster.low),
             start: None,
             start_at: Places::new(),
         })
@@ -375,7 +375,7 @@ impl<'a> Group<'a> {
             || Numbers::from_iter(self.cut.iter().zip(at).map(|((it, _), at)| it.history.changes_until(*at)));
         let first = match self.window.len() {
             0 => 0,
-            _ if self.begin_together => 0,
+            _ if *at == self.low[..] => 0,
             _ if Bug::GroupStartsAllTogether.is_planted() => 0,
             LONG_WINDOW.. if self.is_one_time(at) => self.window.search_first(&numbers()),
             length => {
