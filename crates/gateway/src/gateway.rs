@@ -650,6 +650,7 @@ impl Gateway {
         let (cx, services) = (&mut self.cx, self.services.as_mut().expect("it has a map"));
         let now = cx.now;
         self.next_upkeep = now + UPKEEP_EVERY;
+        cx.scheduler.tick.connections = self.clients.len();
         cx.scheduler.upkeep(now, self.clients.len(), &cx.config);
         self.door.upkeep(cx, self.clients.len());
         if self.door.is_late {

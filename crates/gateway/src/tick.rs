@@ -22,6 +22,10 @@ const FRAMES_PART: f64 = 0.5;
 /// The thread's share of time at work is an average over about this long.
 const MEMORY: Duration = Duration::from_millis(250);
 const BEATS_A_TICK: u32 = 32;
+/// Idle connections hardly lengthen the tick, but a thread that has many is always being woken. So each adds this much to
+/// the beat, up to a part of the tick. See journal/ordinary-play.md.
+const BEAT_A_CONNECTION: Duration = Duration::from_nanos(400);
+const BEATS_A_TICK_MIN: u32 = 6;
 /// The longest beat while there is room. Without any it is twice that, which saves a fifth of a gateway's work and delays a
 /// view by about 4 ms. See journal/country-cost.md.
 const BEAT_MAX: Duration = Duration::from_millis(2);
@@ -48,6 +52,8 @@ pub struct Tick {
     /// The shares of their time for which the thread, and the edges of its clients, have lately been at work.
     busy: f64,
     pub edges_busy: f64,
+    /// Active or not.
+    pub connections: usize,
 }
 
 impl Tick {
@@ -60,6 +66,7 @@ impl Tick {
             worked: Duration::ZERO,
             busy: 0.0,
             edges_busy: 0.0,
+            connections: 0,
         }
     }
 
@@ -77,7 +84,8 @@ impl Tick {
             config.longest_tick.mul_f64(1.0 - (1.0 - LOWEST_CEILING) * (1.0 - self.way_through(FULL)));
         self.length = length.min(ceiling).max(config.shortest_tick);
         self.shortened_by = length.min(config.longest_tick).div_duration_f64(self.length).max(1.0);
-        self.beat = beat_of(self.length, room);
+        let least = (BEAT_A_CONNECTION * self.connections as u32).min(self.length / BEATS_A_TICK_MIN);
+        self.beat = beat_of(self.length, room).max(least.min(BEAT_MAX));
     }
 
     /// How far the busier of the thread and its edges has come through a range, from 0 to 1.
@@ -172,6 +180,19 @@ mod tests {
         assert_eq!(tick.needed_part(), 1.0);
         assert_eq!((settle(&mut tick, 3300.0, 0.7, 0.0).0, tick.needed_part()), (54, 0.875));
         assert_eq!((settle(&mut tick, 400.0, 0.3, 0.0).0, tick.needed_part()), (10, 1.0));
+    }
+
+    #[test]
+    fn idle_connections_lengthen_the_beat_and_not_the_tick() {
+        let tick = &mut Tick::new(&config());
+        let mut among = |connections, active| {
+            tick.connections = connections;
+            settle(tick, active, 0.3, 0.3)
+        };
+        assert_eq!(among(400, 400.0), (10, 312));
+        assert_eq!(among(3000, 400.0), (10, 1200));
+        assert_eq!(among(20_000, 400.0), (10, 1666));
+        assert_eq!(among(20_000, 2000.0), (50, 2000));
     }
 
     #[test]
