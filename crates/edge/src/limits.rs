@@ -230,5 +230,9 @@ pub const REBALANCE_GAP_MIN: u32 = 100;
 pub const REBALANCE_CLIENTS: std::ops::RangeInclusive<u32> = 4..=128;
 /// They must show in the other edge's report within this time, which allows for a slow handshake and a report's age.
 pub const REBALANCE_ARRIVAL_MAX: Duration = Duration::from_secs(3);
+/// A late thread first sends this many to the balancer in front of it, which is enough to tell whether they stay away.
+pub const REBALANCE_TRIAL_CLIENTS: u32 = 16;
+/// Those that the balancer sends back show in their process's reports within this time.
+pub const REBALANCE_RETURN_MAX: Duration = Duration::from_millis(1500);
 /// The wait after clients have failed to arrive at an edge. It doubles each time.
 pub const REBALANCE_BACKOFF: Duration = Duration::from_secs(10);

@@ -7,11 +7,15 @@
 //!
 //! The edge cannot know that the URL leads its clients to that process. So it begins with a few, doubles their number
 //! while they are seen to arrive, and backs off when they are not.
+//!
+//! A late edge may share its URL with the others, behind a load balancer. It then sends clients to that URL, and goes on
+//! only while they are seen to stay away. They do unless the balancer goes by its counts of connections or by addresses.
 
 use super::Edge;
 use crate::limits::{
     LATENESS_CHECKS, NEWCOMER_FOR, REBALANCE_ARRIVAL_MAX, REBALANCE_BACKOFF, REBALANCE_CLIENTS,
-    REBALANCE_GAP_MIN, REBALANCE_LATE_ONE_IN, REBALANCE_PROMPT_PERCENT,
+    REBALANCE_GAP_MIN, REBALANCE_LATE_ONE_IN, REBALANCE_PROMPT_PERCENT, REBALANCE_RETURN_MAX,
+    REBALANCE_TRIAL_CLIENTS,
 };
 use crate::link::{EdgeLoad, Up};
 use std::collections::BTreeMap;
@@ -32,12 +36,46 @@ pub(super) struct Rebalancer {
 
 #[derive(Clone, Debug)]
 struct Batch {
+    /// The edge's own process stands for whichever others its balancer picks.
     to: EdgeId,
     url: String,
     clients: u32,
-    /// How many clients that process had before.
-    before: u32,
+    /// How many clients that process had before, and how many all those at the URL had.
+    before: (u32, u32),
     sent: Moment,
+}
+
+/// The threads' reports, by process.
+struct Processes<'a>(BTreeMap<EdgeId, Vec<&'a EdgeLoad>>);
+
+impl Processes<'_> {
+    fn at(&self, url: &str) -> impl Iterator<Item = EdgeId> {
+        self.0.iter().filter(move |(_, threads)| threads[0].url == url).map(|(id, _)| *id)
+    }
+
+    fn clients(&self, id: EdgeId) -> u32 {
+        self.0.get(&id).into_iter().flatten().fold(0, |sum, it| sum.saturating_add(it.clients))
+    }
+
+    fn count(&self, id: EdgeId, url: &str) -> (u32, u32) {
+        (self.clients(id), self.at(url).fold(0, |sum, id| sum.saturating_add(self.clients(id))))
+    }
+}
+
+impl Batch {
+    /// Whether too few of its clients are known to have got where they were meant to.
+    fn is_missed(&self, now: Moment, me: EdgeId, processes: &Processes) -> bool {
+        let ((clients, all), (clients_before, all_before)) =
+            (processes.count(self.to, &self.url), self.before);
+        if self.to != me.process() {
+            let arrived = clients.saturating_sub(clients_before);
+            return processes.0.contains_key(&self.to) && arrived < self.clients.div_ceil(2);
+        }
+        // Players come and go meanwhile, at every edge. And between two edges, a fair balancer sends half straight back.
+        let expected = f64::from(clients_before) * f64::from(all) / f64::from(all_before.max(1));
+        now - self.sent < REBALANCE_RETURN_MAX
+            || expected - f64::from(clients) < f64::from(self.clients) / 4.0
+    }
 }
 
 impl Rebalancer {
@@ -50,17 +88,10 @@ impl Rebalancer {
     }
 
     fn plan(&mut self, now: Moment, me: EdgeId, own: &EdgeLoad, all: &[(EdgeId, EdgeLoad)]) -> Option<Batch> {
-        let mut processes = BTreeMap::<_, Vec<_>>::new();
-        all.iter().for_each(|(id, load)| processes.entry(id.process()).or_default().push(load));
-        let total =
-            |threads: &[&EdgeLoad]| threads.iter().fold(0, |sum: u32, it| sum.saturating_add(it.clients));
+        let mut processes = Processes(BTreeMap::new());
+        all.iter().for_each(|(id, load)| processes.0.entry(id.process()).or_default().push(load));
         let mut last = self.last.take().filter(|last| last.clients > 0);
-        let is_missed = |last: &mut Batch| {
-            processes
-                .get(&last.to)
-                .is_some_and(|it| total(it).saturating_sub(last.before) < last.clients.div_ceil(2))
-        };
-        if let Some(missed) = last.take_if(is_missed) {
+        if let Some(missed) = last.take_if(|last| last.is_missed(now, me, &processes)) {
             if now - missed.sent < REBALANCE_ARRIVAL_MAX {
                 self.last = Some(missed);
                 return None;
@@ -68,17 +99,18 @@ impl Rebalancer {
             let (times, until) = self.unreached.entry(missed.to).or_default();
             (*times, *until) = (*times + 1, now + REBALANCE_BACKOFF * (1 << (*times).min(8)));
         }
-        self.unreached.retain(|id, (_, until)| processes.contains_key(id) || now < *until);
-        let is_open =
-            |id: &EdgeId| *id != me.process() && self.unreached.get(id).is_none_or(|it| it.1 <= now);
+        self.unreached.retain(|id, (_, until)| processes.0.contains_key(id) || now < *until);
+        let is_open = |id: &EdgeId| self.unreached.get(id).is_none_or(|it| it.1 <= now);
         let mut others: Vec<_> = processes
+            .0
             .iter()
             .filter(|(id, threads)| {
-                is_open(id)
+                **id != me.process()
+                    && is_open(id)
                     && self.allowed_urls.contains(&threads[0].url)
                     && threads.iter().all(|it| it.late_percent <= REBALANCE_PROMPT_PERCENT)
             })
-            .map(|(id, threads)| (total(threads) / threads.len() as u32, *id))
+            .map(|(id, threads)| (processes.clients(*id) / threads.len() as u32, *id))
             .collect();
         others.sort_unstable();
         // It must have a quarter less of both clients and work, so that edges never pass clients back and forth.
@@ -86,34 +118,45 @@ impl Rebalancer {
         let emptiest = others
             .iter()
             .find(|(_, id)| {
-                processes[id].iter().all(|it| is_well_below(it.busy_percent.into(), own.busy_percent.into()))
+                processes.0[id]
+                    .iter()
+                    .all(|it| is_well_below(it.busy_percent.into(), own.busy_percent.into()))
             })
             .filter(|(each, _)| is_well_below(*each, own.clients) && own.clients - each >= REBALANCE_GAP_MIN);
         let (to, most) = match emptiest {
             Some(&(each, to)) => {
                 last.take_if(|last| last.to != to);
                 // Every other thread may be sending clients there too.
-                (to, (own.clients - each) / (all.len() / processes[&to].len()) as u32)
+                (to, (own.clients - each) / (all.len() / processes.0[&to].len()) as u32)
             }
             None if own.is_late() => {
-                // A balancer that counts connections would send the clients straight back.
-                others.retain(|(_, id)| processes[id][0].url != own.url);
+                let shares_url = |(_, id): &(u32, EdgeId)| processes.0[id][0].url == own.url;
+                let (beside, apart): (Vec<_>, Vec<_>) = others.into_iter().partition(shares_url);
                 // Late threads pick differently among the emptier half, so that they do not all fill one edge.
                 let turn = me.process().0 + me.thread_index() as u64 + now.0 / 1_000_000;
-                let place = turn.checked_rem(others.len().div_ceil(2) as u64)?;
-                (others[place as usize].1, own.clients / REBALANCE_LATE_ONE_IN)
+                // A balancer picks late edges too, which would only pass clients around if they were many.
+                let are_most_prompt =
+                    3 * beside.len() >= 2 * processes.at(&own.url).count().saturating_sub(1).max(1);
+                let to = match turn.checked_rem(apart.len().div_ceil(2) as u64) {
+                    Some(place) => apart[place as usize].1,
+                    None => Some(me.process()).filter(|id| are_most_prompt && is_open(id))?,
+                };
+                (to, own.clients / REBALANCE_LATE_ONE_IN)
             }
             None => return None,
         };
-        let doubled = last.map_or(0, |last| 2 * last.clients);
+        let (url, first) = match to == me.process() {
+            true => (own.url.clone(), REBALANCE_TRIAL_CLIENTS),
+            false => (processes.0[&to][0].url.clone(), 0),
+        };
+        if let Some((times, _)) =
+            last.as_ref().filter(|it| it.to == me.process()).and_then(|it| self.unreached.get_mut(&it.to))
+        {
+            *times = times.saturating_sub(1);
+        }
+        let doubled = last.map_or(first, |last| 2 * last.clients);
         let clients = doubled.min(most).clamp(*REBALANCE_CLIENTS.start(), *REBALANCE_CLIENTS.end());
-        Some(Batch {
-            to,
-            url: processes[&to][0].url.clone(),
-            clients,
-            before: total(&processes[&to]),
-            sent: now,
-        })
+        Some(Batch { to, clients, before: processes.count(to, &url), url, sent: now })
     }
 }
 
@@ -240,6 +283,16 @@ mod tests {
     /// Runs edges that begin with 3,300 clients, always seem busy, and are late with more than their `capacities`.
     /// Returns how many clients each has in the end, and how many were moved.
     fn run_slow(capacities: &[u32], url: fn(usize) -> String, seconds: u64) -> (Vec<u32>, u32) {
+        run_behind(capacities, url, seconds, |_, _| unreachable!("each edge has its own URL"))
+    }
+
+    /// The same with a `balancer`, which is given the edges' counts and the number of a move, and picks an edge.
+    fn run_behind(
+        capacities: &[u32],
+        url: fn(usize) -> String,
+        seconds: u64,
+        balancer: fn(&[u32], u32) -> usize,
+    ) -> (Vec<u32>, u32) {
         let (mut edges, mut moved) = (vec![3300; capacities.len()], 0);
         let allowed_urls = Vec::from_iter((0..edges.len()).map(url));
         let new = |_| Rebalancer { allowed_urls: allowed_urls.clone(), ..Rebalancer::default() };
@@ -255,8 +308,10 @@ mod tests {
             for (from, (me, own)) in all.iter().enumerate() {
                 let Some(batch) = rebalancers[from].plan(now, *me, own, &all) else { continue };
                 edges[from] -= batch.clients;
-                edges[batch.to.0 as usize] += batch.clients;
-                moved += batch.clients;
+                for _ in 0..batch.clients {
+                    let to = if batch.to == *me { balancer(&edges, moved) } else { batch.to.0 as usize };
+                    (edges[to], moved) = (edges[to] + 1, moved + 1);
+                }
                 rebalancers[from].last = Some(batch);
             }
         }
@@ -286,9 +341,42 @@ mod tests {
         assert_eq!(run_slow(&[1000, 3600, 3600], own_url, 600).1, moved);
     }
 
+    fn one_url(_: usize) -> String {
+        "wss://balancer".into()
+    }
+
+    fn at_random(edges: &[u32], number: u32) -> usize {
+        (u64::from(number).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % edges.len()
+    }
+
+    /// The bug edges-3000.
     #[test]
-    fn a_late_edge_sends_nobody_to_the_balancer_that_is_in_front_of_itself() {
-        assert_eq!(run_slow(&[1800, 9000], |_| "wss://balancer".into(), 60).1, 0);
+    fn an_edge_on_a_slow_host_gives_up_clients_behind_one_balancer() {
+        for capacities in [[[1800; 3].as_slice(), &[3700; 37]].concat(), vec![1800, 9000]] {
+            let (edges, moved) = run_behind(&capacities, one_url, 70, at_random);
+            let is_well = |(clients, most): (&u32, &u32)| (1500..=*most).contains(clients);
+            assert!(edges.iter().zip(&capacities).all(is_well), "{edges:?}");
+            assert_eq!(run_behind(&capacities, one_url, 600, at_random).1, moved, "the moves end");
+        }
+    }
+
+    #[test]
+    fn a_balancer_that_sends_clients_straight_back_costs_few_moves() {
+        let emptiest = |edges: &[u32], _| (0..edges.len()).min_by_key(|index| edges[*index]).unwrap();
+        for balancer in [emptiest, |_: &[u32], _| 0] {
+            let moved = run_behind(&[1800, 9000, 9000], one_url, 3600, balancer).1;
+            assert!((1..=160).contains(&moved), "{moved} in an hour");
+        }
+    }
+
+    #[test]
+    fn late_edges_pass_no_clients_around_behind_a_balancer() {
+        for capacities in [[3000; 6], [3000, 3000, 3000, 3000, 9000, 9000]] {
+            assert_eq!(run_behind(&capacities, one_url, 600, at_random).1, 0);
+        }
+        // There is too little room for all that the slow edge would shed.
+        let moves = |seconds| run_behind(&[1000, 3500, 3600, 3700, 3800], one_url, seconds, at_random).1;
+        assert!(moves(60) > 0 && moves(120) == moves(1200), "{:?}", [60, 120, 1200].map(moves));
     }
 
     #[test]
