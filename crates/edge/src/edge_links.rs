@@ -5,6 +5,7 @@ use crate::Dismissal;
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
     Limits, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
+    WINDOW_GROWTH_MAX,
 };
 use crate::link::{
     Admission, Channel, Down, EdgeLoad, Lateness, Open, Openings, Reach, Received, Route, Turns, Up, Waiting,
@@ -472,7 +473,7 @@ impl EdgeLinks {
                 link.wait = Some(Duration::from_millis(wait_millis.into()));
                 let window = window.min(self.limits.edge_window).max(self.limits.least_window);
                 (link.channel.sender.window, link.busy_percent) = (window, busy_percent);
-                let frames = frame_window.clamp(1, window);
+                let frames = frame_window.clamp(1, WINDOW_GROWTH_MAX * window);
                 if std::mem::replace(&mut link.channel.sender.frame_window, frames) != frames {
                     self.inputs.push_back(Input::FrameWindow(edge, frames));
                 }

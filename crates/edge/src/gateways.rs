@@ -366,8 +366,7 @@ impl Gateways {
             let window = window_for(gateway.clients);
             let frame_window = frames.window(
                 gateway.clients as f32 / all_clients.max(1) as f32,
-                window,
-                all_windows,
+                [window, all_windows, edge_window],
                 &mut gateway.carried_window,
             );
             let wait_millis = gateway.standing.wait().as_millis().try_into().unwrap_or(u16::MAX);

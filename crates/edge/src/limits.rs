@@ -116,6 +116,8 @@ pub const BYTES_A_UNIT: usize = 4096;
 /// The units that all gateways together may have in flight to one edge thread. A frame can wait behind this many
 /// others, which take a busy thread about 10 ms to write. Answers go past them.
 const EDGE_WINDOW: u32 = 1024;
+/// The window for frames grows up to this many times while no frames queue. Gateways of release 0.5 ignore the growth.
+pub const WINDOW_GROWTH_MAX: u32 = 4;
 /// Each gateway gets at least this much of that window.
 const LEAST_WINDOW: u32 = 64;
 /// A slower thread, or one with many gateways, shrinks their windows for frames while every frame waits longer than this.

@@ -3,8 +3,11 @@
 //! A frame that waits at the edge grows stale, while a turn that waits at the gateway gives a fuller and fresher frame. So
 //! the edge acknowledges a packet only once its frames have been written, and shrinks the gateways' windows for frames
 //! while a queue stands. See `journal/slow-edges.md`.
+//!
+//! A window must also cover its gateway's round trip, or both ends stand idle. So it grows beyond its usual size, but only
+//! while the queue keeps running empty. See `journal/edges-pace.md`.
 
-use crate::limits::FRAME_WAIT_TARGET;
+use crate::limits::{FRAME_WAIT_TARGET, WINDOW_GROWTH_MAX};
 use std::time::Duration;
 use zonedb_model::Moment;
 
@@ -32,13 +35,14 @@ impl FrameShare {
     #[cfg(test)]
     pub const WHOLE: Self = Self { part: 1.0 };
 
-    /// One gateway's window for frames, given its part of the edge's clients, and its own and all gateways' windows.
+    /// One gateway's window for frames, given its part of the edge's clients, and its own, all gateways' and the edge's windows.
     ///
     /// Each client should get frames equally often. So the windows go by the clients, and since they hold only a few
     /// frames, what is lost by rounding is `carried` over to the next.
-    pub fn window(self, of_clients: f32, own: u32, all: u32, carried: &mut f32) -> u32 {
+    pub fn window(self, of_clients: f32, [own, all, edge]: [u32; 3], carried: &mut f32) -> u32 {
         if self.part >= 1.0 {
-            return own;
+            // With many gateways, their least windows already add up to more.
+            return own.max((self.part * of_clients * edge as f32) as u32);
         }
         let due = self.part * of_clients * all as f32 + *carried;
         *carried = due.fract();
@@ -68,8 +72,23 @@ impl Backlog {
 
     /// Call it at each check.
     pub fn check(&mut self) -> FrameShare {
-        let stands = std::mem::replace(&mut self.least_wait, self.wait) > FRAME_WAIT_TARGET;
-        self.part = (self.part * if stands { SHRINK } else { GROWTH }).clamp(PART_MIN, 1.0);
+        self.part = match std::mem::replace(&mut self.least_wait, self.wait) {
+            Duration::ZERO => (self.part * GROWTH).min(WINDOW_GROWTH_MAX as f32),
+            wait if wait > FRAME_WAIT_TARGET => (self.part * SHRINK).clamp(PART_MIN, 1.0),
+            _ if self.part > 1.0 => (self.part * SHRINK).max(1.0),
+            _ => (self.part * GROWTH).min(1.0),
+        };
         FrameShare { part: self.part }
     }
+}
+
+#[test]
+fn least_windows_do_not_grow_and_a_standing_queue_ends_all_growth_at_once() {
+    let mut backlog = Backlog::default();
+    let grown = (0..100).map(|_| backlog.check()).last().unwrap();
+    assert_eq!(grown.window(0.5, [512, 1024, 1024], &mut 0.0), 2048);
+    assert_eq!(grown.window(0.01, [64, 6400, 1024], &mut 0.0), 64);
+    backlog.set_wait(2 * FRAME_WAIT_TARGET);
+    backlog.check();
+    assert_eq!(backlog.check().window(0.5, [512, 1024, 1024], &mut 0.0), 512);
 }

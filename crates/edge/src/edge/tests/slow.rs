@@ -54,6 +54,7 @@ struct World {
     edge: Edge,
     gateways: Vec<Gateway>,
     down: VecDeque<(Moment, EdgeMessage)>,
+    link_delay: Duration,
     /// The clients that wait for a write, and since when.
     line: VecDeque<(ConnectionId, Moment)>,
 }
@@ -76,7 +77,14 @@ impl World {
         };
         let edge = Edge::new(Config { id: EDGE, seeds: 1, home: None, redirects: false, limits }, now);
         let gateways = (0..gateways).map(gateway).collect();
-        let mut world = Self { now, edge, gateways, down: VecDeque::new(), line: VecDeque::new() };
+        let mut world = Self {
+            now,
+            edge,
+            gateways,
+            down: VecDeque::new(),
+            link_delay: LINK_DELAY,
+            line: VecDeque::new(),
+        };
         world.run(SECOND / 5, 0);
         for id in 0..CLIENTS {
             let hello = Hello {
@@ -110,7 +118,7 @@ impl World {
             }
             for gateway in &mut self.gateways {
                 gateway.turn(self.now);
-                self.down.extend(gateway.links.outgoing().map(|(_, it)| (self.now + LINK_DELAY, it)));
+                self.down.extend(gateway.links.outgoing().map(|(_, it)| (self.now + self.link_delay, it)));
             }
         }
         seen
@@ -160,6 +168,19 @@ fn frames_do_not_pile_up_in_a_slow_edge_however_many_gateways_it_has() {
             "{gateways} gateways: {cured:?}"
         );
     }
+}
+
+#[test]
+fn the_window_grows_to_cover_a_round_trip_and_shrinks_when_frames_queue() {
+    let mut world = World::new(2);
+    world.link_delay = Duration::from_millis(90);
+    world.run(2 * SECOND, 100);
+    let far = world.run(2 * SECOND, 100);
+    assert!(far.writes >= 2000 * CLIENTS / TICK_MILLIS * 98 / 100, "no turn is missed: {far:?}");
+    world.link_delay = LINK_DELAY;
+    world.run(2 * SECOND, 6);
+    let slow = world.run(2 * SECOND, 6);
+    assert!(slow.longest_wait <= Duration::from_millis(50), "{slow:?}");
 }
 
 #[test]
