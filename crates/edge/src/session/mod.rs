@@ -82,6 +82,8 @@ pub struct Session {
     /// When the client was welcomed, and the time that it was told then.
     welcomed: Option<(Moment, Timestamp)>,
     births: Births,
+    /// Whether it came with a JWT. Every client is asked ten times a second, and its credential is not in the cache.
+    has_jwt: bool,
     credential: String,
     /// A gateway has refused its calls and turned it away. It is closed at this time and with this error, unless another has
     /// welcomed it. Its further calls stay here meanwhile, so that they can be refused too.
@@ -217,6 +219,7 @@ impl Session {
             ticket: None,
             client,
             packed_for: packed_for.filter(|_| client.always_needs_schema),
+            has_jwt: crate::memory::is_jwt(&credential),
             credential,
             features,
             // A number with no room for the moves is treated like 0, which says that connections are not counted.
@@ -380,7 +383,7 @@ impl Session {
     }
 
     pub fn is_signed_in(&self) -> bool {
-        self.is_welcomed() && crate::memory::is_jwt(&self.credential)
+        self.is_welcomed() && self.has_jwt
     }
 
     pub fn attach(&mut self, gateway: GatewayId, route: Route, allowance: u64) {
