@@ -4,8 +4,8 @@ use crate::ConnectionTable;
 use crate::Dismissal;
 use crate::limits::{
     BUFFERED_BYTES_MAX, CHECK_EVERY, CONGESTED_BYTES, EDGE_SILENT_CHECKS, EDGE_URL_BYTES_MAX, LADEN_BYTES,
-    Limits, REPORT_LOAD_CHECKS, TELL_TIME_EVERY, UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX,
-    WINDOW_GROWTH_MAX,
+    Limits, PACING_ALL_BUT_ONE_IN, PACING_BUSY_PERCENT, PACING_WINDOWS, REPORT_LOAD_CHECKS, TELL_TIME_EVERY,
+    UNITS_A_TURN, UNITS_AN_OPEN, UNREAD_BYTES_MAX, WINDOW_GROWTH_MAX,
 };
 use crate::link::{
     Admission, Channel, Down, EdgeLoad, Lateness, Open, Openings, Reach, Received, Route, Turns, Up, Waiting,
@@ -99,6 +99,8 @@ pub struct EdgeLinks {
     weight: u16,
     edges_wait: Duration,
     edges_busy: f64,
+    /// How many edges set the gateway's pace.
+    pacers: usize,
     /// The nodes' time as the driver last gave it, and when to tell the edges next.
     time: Option<Timestamp>,
     next_time: Moment,
@@ -123,6 +125,7 @@ struct Link {
     busy_percent: u8,
     /// What the edge has last reported, and for how many more checks that holds.
     load: Option<(EdgeLoad, u32)>,
+    sets_pace: bool,
     is_congested: bool,
     is_laden: bool,
     /// The edge has said that many long frames wait there.
@@ -181,7 +184,8 @@ impl Link {
     }
 
     fn note_congestion(&mut self, inputs: &mut VecDeque<Input>) {
-        if (self.channel.sender.is_full() || self.is_overladen) != self.is_congested {
+        let windows = if self.sets_pace { PACING_WINDOWS } else { 1 };
+        if (self.channel.sender.windows_in_flight() >= windows || self.is_overladen) != self.is_congested {
             self.is_congested = !self.is_congested;
             inputs.push_back(Input::Congested(self.channel.id.edge, self.is_congested));
         }
@@ -206,6 +210,7 @@ impl EdgeLinks {
             weight: Share::WHOLE,
             edges_wait: Duration::ZERO,
             edges_busy: 0.0,
+            pacers: 0,
             time: None,
             next_time: Moment(0),
             links: FastMap::default(),
@@ -350,6 +355,7 @@ impl EdgeLinks {
             game_version: 0,
             busy_percent: 0,
             load: None,
+            sets_pace: false,
             is_congested: false,
             is_laden: false,
             is_edge_laden: false,
@@ -725,6 +731,7 @@ impl EdgeLinks {
             self.reset_link(edge);
         }
         self.compare_waits();
+        self.choose_pacers();
         let sum = |weight: fn(&Link) -> f64| {
             self.links.values().map(|it| it.routes.len() as f64 * weight(it)).sum::<f64>()
         };
@@ -739,6 +746,30 @@ impl EdgeLinks {
         if self.buffered_bytes() > BUFFERED_BYTES_MAX {
             self.shed_memory();
         }
+    }
+
+    /// A gateway's own edge never sets the pace, since it writes its frames in the turn that makes them.
+    fn choose_pacers(&mut self) {
+        let is_busy = |link: &Link| {
+            link.busy_percent >= PACING_BUSY_PERCENT
+                && !link.is_silent
+                && !link.channel.id.edge.is_in_gateway()
+        };
+        let others = self.links.values().filter(|link| !is_busy(link)).map(|link| link.routes.len());
+        let are_all_busy = others.sum::<usize>() * PACING_ALL_BUT_ONE_IN <= self.clients.count();
+        for link in self.links.values_mut() {
+            link.sets_pace = are_all_busy && is_busy(link) && !link.routes.is_empty();
+        }
+        self.pacers = self.links.values().filter(|link| link.sets_pace).count();
+    }
+
+    /// Whether its edges are all busy, and most of their windows are full. The gateway should then make no frames for now.
+    ///
+    /// If it postponed each edge's clients apart, neighbours would no longer share their work, and every client that waited
+    /// for over a tick would wait for two. See `journal/edges-pace.md`.
+    pub fn are_saturated(&self) -> bool {
+        let full = || self.links.values().filter(|link| link.sets_pace && link.channel.sender.is_full());
+        self.pacers > 0 && 2 * full().count() > self.pacers
     }
 
     /// A slow gateway keeps most edges waiting, and a slow link only one. Only the gateway can tell those apart.

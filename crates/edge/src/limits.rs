@@ -120,6 +120,12 @@ const EDGE_WINDOW: u32 = 1024;
 pub const WINDOW_GROWTH_MAX: u32 = 4;
 /// Each gateway gets at least this much of that window.
 const LEAST_WINDOW: u32 = 64;
+/// Edges set a gateway's pace while all but one in so many of its clients have an edge that is at work for this share of
+/// its time. An edge with time to spare must not wait for slower ones.
+pub const PACING_ALL_BUT_ONE_IN: usize = 10;
+pub const PACING_BUSY_PERCENT: u8 = 80;
+/// Each of those edges may then be sent this many windows of frames, while the gateway goes on until most have one.
+pub const PACING_WINDOWS: u32 = 2;
 /// A slower thread, or one with many gateways, shrinks their windows for frames while every frame waits longer than this.
 pub const FRAME_WAIT_TARGET: Duration = Duration::from_millis(15);
 /// Frames count as piling up once one has waited for this long.

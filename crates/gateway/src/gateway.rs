@@ -861,6 +861,11 @@ impl Gateway {
         self.cx.effects.0.drain(..)
     }
 
+    /// Says whether most edges have all the frames that they can write. `carry_out` does so.
+    pub fn set_edges_saturated(&mut self, are_saturated: bool) {
+        self.cx.edges.are_saturated = are_saturated;
+    }
+
     /// Takes the effects: those for clients go to their edges, and those for nodes to `send`.
     pub fn carry_out(&mut self, edges: &mut EdgeLinks, mut send: impl FnMut(Peer, Message)) {
         // An edge must know that this gateway is not ready before it gets any client back.
@@ -870,6 +875,7 @@ impl Gateway {
         }
         self.cx.edges.wait = edges.edges_wait();
         self.cx.scheduler.tick.edges_busy = edges.edges_busy();
+        self.set_edges_saturated(edges.are_saturated());
         edges.set_full(self.is_full());
         if self.map().is_some_and(|map| map.cluster_version >= ClusterVersion::FOURTH) {
             edges.set_lateness(self.cx.edges.lateness(self.cx.now));

@@ -126,7 +126,12 @@ impl Sender {
 
     /// Whether frames must wait.
     pub fn is_full(&self) -> bool {
-        self.in_flight.frame_units >= self.frame_window
+        self.windows_in_flight() > 0
+    }
+
+    /// How many times the frames in flight fill their window.
+    pub fn windows_in_flight(&self) -> u32 {
+        self.in_flight.frame_units.checked_div(self.frame_window).unwrap_or(u32::MAX)
     }
 
     /// Whether other records may go.

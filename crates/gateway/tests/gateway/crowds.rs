@@ -626,6 +626,21 @@ fn streams_stay_in_their_groups_while_their_edge_is_full() {
 }
 
 #[test]
+fn saturated_edges_pause_all_turns_but_not_for_ever() {
+    let mut crowd = Crowd::new();
+    crowd.measure(600, 1, 0);
+    let mut frames_in = |milliseconds, are_saturated| {
+        let before = crowd.rig.gateway.metrics().frames;
+        crowd.rig.gateway.set_edges_saturated(are_saturated);
+        crowd.play(Duration::from_millis(milliseconds), 0);
+        crowd.rig.gateway.metrics().frames - before
+    };
+    assert_eq!(frames_in(100, true), 0);
+    assert!(frames_in(300, false) >= PLAYERS);
+    assert!(frames_in(600, true) >= PLAYERS, "edges that have stopped must not stop the others' clients");
+}
+
+#[test]
 fn an_answer_does_not_wait_on_for_a_frame_that_turns_out_to_be_late() {
     // Every answer waits for the lane that is being served, so lanes are short here.
     let mut crowd = Crowd::configured(Kind::Walkers, |config| config.lane_connections = 2);

@@ -184,6 +184,20 @@ fn the_window_grows_to_cover_a_round_trip_and_shrinks_when_frames_queue() {
 }
 
 #[test]
+fn only_a_busy_edge_sets_its_gateways_pace() {
+    let mut world = World::new(1);
+    let is_ever_saturated = |world: &mut World, busy_micros| {
+        let mut play = || {
+            world.edge.on_worked(Duration::from_micros(busy_micros));
+            world.run(Duration::from_millis(1), 6);
+            world.gateways[0].links.are_saturated()
+        };
+        Vec::from_iter((0..2000).map(|_| play()))[1000..].contains(&true)
+    };
+    assert_eq!([500, 1000, 500].map(|busy| is_ever_saturated(&mut world, busy)), [false, true, false]);
+}
+
+#[test]
 fn an_edge_reports_itself_late_only_while_it_stays_too_slow() {
     let mut world = World::new(4);
     let mut is_late_after = |span, writes| {
