@@ -68,6 +68,8 @@ The patches apply to the commit that added them.
 
 ## What stands in the way of 0.1%
 
+[Marching in groups](marching-in-groups.md) has since dealt with the first two.
+
 - **A frame in which a marcher's zones change goes to the general engine whole,** at about 400 µs for 2 s. Its profile is flat. A group would have to end one member's frame early, or take zones in and out.
 - **The planner trails the march.** Gateways on the field have 5,000 to 8,800 clients, while those of the empty camps have 1,100 to 2,500.
 - **A direct client costs about 90 µs a second even without frames,** in heartbeats, refusals and reads. With 8,400 of them, frames got a fifth of the thread.

@@ -5,6 +5,10 @@
 //! *strained*: far busier or later than the others. It falls to the usual speed of the last seconds, and rises only to the worst
 //! of a longer time, so it settles at what the thread can do in its bad spells. See `journal/demand.md`.
 //!
+//! That takes too long for a thread that a marching crowd has reached. So while a crowd moves, one that is strained and has long
+//! rounds is *behind* after two reports. The others then take its zones at once, even if that makes them a little late.
+//! See `journal/marching-in-groups.md`.
+//!
 //! A thread also *lags* if its edges or its nodes are slow to reach it. Its capacity then halves until that ends.
 
 use super::AT_PLAY;
@@ -30,6 +34,12 @@ const STRAINED: f64 = 0.4;
 const SPELL: Duration = Duration::from_secs(7);
 /// The speed of one thread swings more, and is the median of this long.
 const LONG_SPELL: Duration = Duration::from_secs(15);
+/// A strained thread is behind once it has had this need for so long. Its rounds then take about three ticks.
+const BEHIND: f64 = 1.45;
+const BEHIND_FOR: Duration = Duration::from_millis(1400);
+/// After a gateway has gone or come, threads are late for a while with its clients, and further moves would prolong that.
+/// A crowd that has stopped takes as long to settle.
+const UNSETTLED_FOR: Duration = Duration::from_secs(25);
 /// A thread is weary if for three quarters of this long it has had so much strain, and needed so much of its time.
 const WEARY_OVER: Duration = Duration::from_secs(25);
 const WEARY_STRAIN: f64 = 0.25;
@@ -55,6 +65,9 @@ pub struct Capacities {
     /// The latest is last.
     usual_needs: VecDeque<(Moment, f64)>,
     at_play_until: Moment,
+    /// A thread counts as behind only after the first of these, and before the second.
+    unsettled_until: Moment,
+    crowd_moves_until: Moment,
 }
 
 /// What an update has found.
@@ -75,6 +88,7 @@ struct Thread {
     samples: VecDeque<Sample>,
     lags_since: Option<Moment>,
     copes: bool,
+    is_behind: bool,
     /// When it was first heard, until it has a whole capacity or has been found slow.
     joined_at: Option<Moment>,
 }
@@ -119,15 +133,30 @@ impl Capacities {
         }
     }
 
-    /// Whether a thread carries what it has: it does not lag, and has not been strained or weary.
+    /// Whether a thread carries what it has: it does not lag, is not behind, and has not been strained or weary.
     pub fn copes(&self, thread: GatewayId) -> bool {
-        self.threads.get(&thread).is_none_or(|it| it.copes)
+        self.threads.get(&thread).is_none_or(|it| it.copes && !it.is_behind)
     }
 
-    /// The share of a quick thread's time that this one has lately had to spare.
+    pub fn is_any_behind(&self) -> bool {
+        self.threads.values().any(|it| it.is_behind)
+    }
+
+    pub fn note_moving_crowd(&mut self, now: Moment) {
+        self.crowd_moves_until = now + UNSETTLED_FOR;
+    }
+
+    /// Call it in each round in which a gateway that has gone is still listed.
+    pub fn unsettle(&mut self, now: Moment) {
+        self.unsettled_until = now + UNSETTLED_FOR;
+    }
+
+    /// The share of a quick thread's time that this one has lately had to spare. While another is behind, that is all that it
+    /// could take without falling behind itself.
     pub fn spare_time(&self, thread: GatewayId) -> f64 {
         let latest = self.threads.get(&thread).and_then(|it| it.samples.back());
-        latest.map_or(1.0, |sample| (1.0 - sample.need).max(0.0) * self.of(thread))
+        let full = if self.is_any_behind() { BEHIND } else { 1.0 };
+        latest.map_or(1.0, |sample| (full - sample.need).max(0.0) * self.of(thread))
     }
 
     /// Some thread that serves always has a capacity above 0. `serving` is in order.
@@ -151,7 +180,11 @@ impl Capacities {
         let clients: usize = threads.iter().map(|it| it.clients as usize).sum();
         let is_peopled = clients > threads.len() * FEW_CLIENTS.0 as usize && mean_need >= AT_PLAY;
         let first = if is_peopled && has_room && !self.usual_needs.is_empty() { 0.0 } else { 1.0 };
+        if now < self.at_play_until && threads.iter().any(|it| !self.threads.contains_key(&it.id)) {
+            self.unsettle(now);
+        }
         let mut has_changed = false;
+        self.threads.values_mut().for_each(|thread| thread.is_behind = false);
         for vitals in &threads {
             let thread = self.threads.entry(vitals.id).or_insert_with(|| {
                 let capacity = if emptied < emptied_max { first } else { 1.0 };
@@ -169,6 +202,8 @@ impl Capacities {
             } else {
                 thread.follow(now, vitals, emptied < emptied_max);
             }
+            thread.is_behind = (self.unsettled_until..self.crowd_moves_until).contains(&now)
+                && thread.has_fallen_behind(now);
             let after = thread.capacity.value();
             let is_held_back = after < before || thread.lags_since.is_some_and(|it| now - it >= LAG_LASTS);
             thread.joined_at.take_if(|it| before == 1.0 || is_held_back || now - *it >= JOINED_WITHIN);
@@ -195,7 +230,14 @@ impl Capacities {
 impl Thread {
     fn new(now: Moment, capacity: f64) -> Self {
         let capacity = Capacity::new(now, capacity);
-        Self { capacity, samples: VecDeque::new(), lags_since: None, copes: true, joined_at: None }
+        Self {
+            capacity,
+            samples: VecDeque::new(),
+            lags_since: None,
+            copes: true,
+            is_behind: false,
+            joined_at: None,
+        }
     }
 
     fn last(&self, now: Moment, span: Duration, of: fn(&Sample) -> f64) -> impl Iterator<Item = f64> {
@@ -232,6 +274,11 @@ impl Thread {
         let is_weary = lowest(4, WEARY_OVER, |it| it.strain) >= WEARY_STRAIN
             && lowest(4, WEARY_OVER, |it| it.need) >= WEARY_NEED;
         self.copes = self.lags_since.is_none() && !is_weary && lowest(2, SPELL, |it| it.strain) < STRAINED;
+    }
+
+    fn has_fallen_behind(&self, now: Moment) -> bool {
+        let least = |of| self.last(now, BEHIND_FOR, of).fold(f64::MAX, f64::min);
+        least(|it| it.need) >= BEHIND && least(|it| it.strain) >= STRAINED
     }
 
     fn follow(&mut self, now: Moment, vitals: &Vitals, may_be_emptied: bool) {

@@ -4,9 +4,10 @@
 //! depend on their machines, so a zone keeps its cost when it moves. The work that is done for a starved crowd says too
 //! little, so it is scaled by the crowd's lateness. See `journal/demand.md`.
 
+use super::capacities::Capacities;
 use std::time::Duration;
 use zonedb_format::map::{Crowd, GatewayReport, Map};
-use zonedb_model::{GatewayId, Moment, ShardId};
+use zonedb_model::{Moment, ShardId};
 
 /// The least and the most that a client counts for. Part of its cost is never counted, and no player can inflate its zone far.
 const CHEAPEST: f64 = 0.3;
@@ -15,6 +16,12 @@ const DEAREST: f64 = 8.0;
 const PRIOR_CLIENTS: f64 = 25.0;
 /// Costs are averaged over about this long, in which a wave of resumes hardly shows.
 const AVERAGED_OVER: Duration = Duration::from_secs(8);
+/// While a thread is behind, they are averaged over this long.
+const HURRIED_OVER: Duration = Duration::from_secs(2);
+/// A crowd is moving if the zones that have grown by this part, and by more than chance explains, have gained this part of
+/// a thread's clients from the others.
+const MOVING_PART: f64 = 0.15;
+const MOVING_CLIENTS: f64 = 100.0;
 /// Threads with less counted work than this in a second say more about logins than about play.
 const TELLING_WORK: Duration = Duration::from_millis(10);
 /// Demand is the work times this power of the round. Longer rounds save only part of it, since each frame has more changes.
@@ -35,6 +42,10 @@ pub struct ZoneCosts {
     /// The moving averages, by zone.
     averages: Vec<Sample>,
     sampled_at: Moment,
+    /// By zone: its clients, always averaged over [`AVERAGED_OVER`].
+    settled: Vec<f64>,
+    /// Whether the last samples showed a crowd that is leaving some zones for others.
+    pub has_moving_crowd: bool,
 }
 
 /// The clients that stand in one zone and the threads that serve them, with the seconds of work that each takes in a second.
@@ -53,18 +64,19 @@ pub fn demand(crowd: &Crowd) -> f64 {
 }
 
 impl ZoneCosts {
-    /// The clients of the gateways that are `gone` are on their way to the others. The lateness of one that `copes` is ignored.
+    /// The clients of the gateways that are `gone` are on their way to the others. The lateness of one that copes is ignored.
     pub fn loads(
         &mut self,
         now: Moment,
         map: &Map,
         serving: &[&GatewayReport],
         gone: &[&GatewayReport],
-        copes: impl Fn(GatewayId) -> bool,
+        capacities: &Capacities,
     ) -> Loads {
-        let present = samples(map, serving, &copes, |_, _| true);
-        let coming = samples(map, gone, &copes, |report, zone| map.serves(report.id, zone));
-        self.average(now, &present);
+        let present = samples(map, serving, capacities, |_, _| true);
+        let coming = samples(map, gone, capacities, |report, zone| map.serves(report.id, zone));
+        self.has_moving_crowd = self.take_influx(now, &present) * serving.len() as f64 > MOVING_PART;
+        self.average(now, &present, if capacities.is_any_behind() { HURRIED_OVER } else { AVERAGED_OVER });
         let clients = present.iter().zip(coming).map(|(present, coming)| present.clients.max(coming.clients));
         let sum = |of: fn(&Sample) -> f64| self.averages.iter().map(of).sum::<f64>();
         let (all_clients, all_demand) = (sum(|it| it.clients), sum(|it| it.demand));
@@ -85,12 +97,26 @@ impl ZoneCosts {
         }
     }
 
-    fn average(&mut self, now: Moment, samples: &[Sample]) {
+    /// The part of all clients that have lately gone to zones which are filling. Logins do not count.
+    fn take_influx(&mut self, now: Moment, samples: &[Sample]) -> f64 {
+        if self.settled.len() != samples.len() {
+            self.settled = samples.iter().map(|it| it.clients).collect();
+        }
+        let renewed = (now - self.sampled_at).min(Duration::from_secs(1)).div_duration_f64(AVERAGED_OVER);
+        let (mut influx, mut growth, mut all) = (0.0, 0.0, 1.0);
+        for (sample, settled) in samples.iter().zip(&mut self.settled) {
+            let gain = sample.clients - *settled;
+            influx += if gain > MOVING_CLIENTS.max(MOVING_PART * *settled) { gain } else { 0.0 };
+            (growth, all, *settled) = (growth + gain, all + sample.clients, *settled + gain * renewed);
+        }
+        (influx - growth.max(0.0)) / all
+    }
+
+    fn average(&mut self, now: Moment, samples: &[Sample], over: Duration) {
         self.averages.resize(samples.len(), Sample::default());
         let passed = (now - std::mem::replace(&mut self.sampled_at, now)).min(Duration::from_secs(1));
-        let follow = |average: &mut f64, new: f64| {
-            *average += (new - *average) * passed.div_duration_f64(AVERAGED_OVER)
-        };
+        let follow =
+            |average: &mut f64, new: f64| *average += (new - *average) * passed.div_duration_f64(over);
         for (sample, average) in samples.iter().zip(&mut self.averages) {
             follow(&mut average.clients, sample.clients);
             follow(&mut average.demand, sample.demand);
@@ -103,13 +129,13 @@ impl ZoneCosts {
 fn samples(
     map: &Map,
     reports: &[&GatewayReport],
-    copes: impl Fn(GatewayId) -> bool,
+    capacities: &Capacities,
     counts: impl Fn(&GatewayReport, ShardId) -> bool,
 ) -> Vec<Sample> {
     let mut samples = vec![Sample::default(); map.world.grid.zone_count()];
     for report in reports {
         // A stall or a wave of resumes makes a few rounds long, and says nothing of the zones.
-        let longest_round = if copes(report.id) { 100 } else { u16::MAX };
+        let longest_round = if capacities.copes(report.id) { 100 } else { u16::MAX };
         for crowd in report.crowds.iter().filter(|crowd| crowd.clients > 0 && counts(report, crowd.zone)) {
             if let Some(sample) = samples.get_mut(usize::from(crowd.zone.0)) {
                 sample.clients += f64::from(crowd.clients);

@@ -144,6 +144,9 @@ impl Surveyor {
             }
         }
         self.excuses.update(now, news);
+        if !gone.is_empty() {
+            self.capacities.unsettle(now);
+        }
         let verdict = self.capacities.update(now, &serving, |id| self.excuses.covers(now, id));
         if self.goal.is_empty() {
             self.goal.clone_from(&owners);
@@ -161,7 +164,10 @@ impl Surveyor {
             let shares: Vec<_> = capacities.iter().map(share).collect();
             return edits(map, map.world.grid.shards().map(|zone| (zone, shares.clone())));
         }
-        let loads = self.costs.loads(now, map, &serving, &gone, |id| self.capacities.copes(id));
+        let loads = self.costs.loads(now, map, &serving, &gone, &self.capacities);
+        if self.costs.has_moving_crowd {
+            self.capacities.note_moving_crowd(now);
+        }
         let has_late_report = serving.iter().any(|it| news.gateway_silence(now, it.id) > LATE_AFTER);
         let mut too_idle = Vec::new();
         if !awaits_heirs {
@@ -248,7 +254,11 @@ impl Surveyor {
             let is_uneven =
                 !territory.is_within(limits) && (!are_most_loading || territory.has_idle_gateway());
             self.uneven_since = is_uneven.then(|| self.uneven_since.unwrap_or(now));
-            let wait = if has_late_report { UNEVEN_FOR + SILENT_AFTER } else { UNEVEN_FOR };
+            let wait = match (has_late_report, self.capacities.is_any_behind()) {
+                (true, _) => UNEVEN_FOR + SILENT_AFTER,
+                (false, true) => Duration::ZERO,
+                (false, false) => UNEVEN_FOR,
+            };
             self.uneven_since.take_if(|since| has_changed || now - *since >= wait)?;
         }
         // While hand-overs are cheap, all gateways are evened out at once.

@@ -42,6 +42,7 @@ pub struct Kind {
 const COUNTRY: Kind = Kind { a_frame: 5e-6, a_second: 50e-6, calls_a_second: 2.0, undercount: 1.5 };
 const TOWN: Kind = Kind { a_frame: 7e-6, a_second: 130e-6, calls_a_second: 2.0, undercount: 2.2 };
 const FESTIVAL: Kind = Kind { a_frame: 6e-6, a_second: 40e-6, calls_a_second: 0.17, undercount: 1.6 };
+const MARCHER: Kind = Kind { a_frame: 6e-6, a_second: 170e-6, calls_a_second: 2.0, undercount: 3.0 };
 /// Before play begins, a client gets a frame a second.
 const WAITING: Kind = Kind { a_frame: 0.0, a_second: 40e-6, calls_a_second: 0.0, undercount: 4.0 };
 
@@ -169,6 +170,12 @@ impl Model {
     /// The process's host steadily loses this part of its time from now on.
     pub fn slow_down(&mut self, process: GatewayId, steal: f64) {
         self.hosts.insert(process, Host { steal, is_in_burst: None });
+    }
+
+    /// So many marchers come to a zone, or leave it.
+    pub fn add_marchers(&mut self, x: u16, y: u16, count: f64) {
+        let zone = &mut self.zones[usize::from(self.stage.map().world.grid.shard(x, y).0)];
+        *zone = (zone.0 + count, MARCHER);
     }
 
     pub fn clients_of(&self, process: GatewayId) -> f64 {

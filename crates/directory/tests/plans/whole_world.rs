@@ -17,6 +17,22 @@ fn starved_towns_get_the_threads_that_they_need_and_the_map_then_rests() {
     assert!(calm.mirrors_a_thread < 40.0 && calm.copies < 4.5, "{calm:?}");
 }
 
+/// edges-21. The army is two zones deep and four wide, and takes 14 s for a zone.
+#[test]
+fn the_threads_that_a_marching_army_reaches_are_relieved_before_it_has_passed() {
+    let (mut model, mut very_late) = (warmed_up(3), 0.0);
+    (20..24).flat_map(|y| [(30, y), (31, y)]).for_each(|(x, y)| model.add_marchers(x, y, 1500.0));
+    model.run(40);
+    for second in 0..56 {
+        for (rear, y) in (20..24).map(|y| (30 + second / 14, y)) {
+            model.add_marchers(rear, y, -1500.0 / 14.0);
+            model.add_marchers(rear + 2, y, 1500.0 / 14.0);
+        }
+        very_late += model.run(1).very_late / 56.0;
+    }
+    assert!(very_late < 0.005, "{very_late}");
+}
+
 #[test]
 fn the_loss_of_a_gateway_in_the_towns_leaves_no_survivor_overloaded() {
     let mut model = warmed_up(2);

@@ -93,6 +93,8 @@ pub enum Lateness {
     Late,
     /// It has no time even for clients that other gateways shed.
     Full,
+    /// Its rounds are so long that it is about to refuse calls, or does.
+    Swamped,
 }
 
 /// What an edge thread says of its queue of logins.

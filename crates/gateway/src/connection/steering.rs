@@ -11,7 +11,8 @@
 //! been away gets its share back. A client that is behind has no quiet moment, and goes once it is overdue.
 //!
 //! Regions only save mirrors, so they give way to lateness: a client that is being served stays while its gateway is prompter
-//! than the one where it belongs. A crowd that gathers is then still spread when the directory splits its zone.
+//! than the one where it belongs. A crowd that gathers is then still spread when the directory splits its zone. Between two
+//! that are equally full, a crowd that marches stays where it is too.
 //!
 //! A hand-over waits for the client's answers. An edge must assume that a call under way has run, and could then no
 //! longer pass on a refusal (C1, C8). It also waits for a verdict of `onAdmit` that is outstanding. The next gateway may
@@ -91,12 +92,13 @@ impl Steering {
         self.belonged_in.is_some()
     }
 
-    /// Whether the client had better stay than go where it belongs, since that gateway is later. One that has had no result
+    /// Whether the client had better stay than go where it belongs, since that gateway has no more time. One that has had no result
     /// here goes all the same, or each prompt gateway would come to mirror the whole world.
-    fn stays_away(&self, cx: &Context, edge: EdgeId, to: &Farewell) -> bool {
+    fn stays_away(&self, cx: &Context, edge: EdgeId, zone: Option<ShardId>, to: &Farewell) -> bool {
         let Farewell::HandOver(Ok(other)) = *to else { return false };
+        let has_mirrors = || zone.is_some_and(|zone| cx.scheduler.has_many_in(zone) || cx.is_near(zone));
         let stays = !self.may_bounce
-            && cx.edges.is_better_than(cx.now, edge, other)
+            && cx.edges.is_better_than(cx.now, edge, other, has_mirrors)
             && !Bug::HandOverToLateGateways.is_planted();
         if stays {
             rare!("gateway: a client stays away from a gateway that is later");
@@ -129,8 +131,9 @@ impl Connection {
         if self.row_to_be_judged().is_some() {
             return None;
         }
-        let is_worth_it = |to: &Farewell| !self.steering.stays_away(cx, self.edge, to);
-        if let Some(zone) = self.claimed_zone(cx) {
+        let claimed = self.claimed_zone(cx);
+        let is_worth_it = |to: &Farewell| !self.steering.stays_away(cx, self.edge, claimed, to);
+        if let Some(zone) = claimed {
             return self.better_gateway(cx, zone).filter(is_worth_it);
         }
         // It may yet turn out to be in a region. And a move would not help a client that waits for a shard.
