@@ -24,6 +24,7 @@ mod functions;
 mod glances;
 mod guard;
 mod heap;
+mod hidden_columns;
 mod js;
 mod loading;
 mod migrate;

@@ -2,6 +2,7 @@
 
 use crate::convert::expected;
 use crate::declare::{self, Number, Purpose, Reading};
+use crate::hidden_columns;
 use serde::Deserialize;
 use zonedb_model::conditions::{Conditions, Cursor};
 use zonedb_model::order::Order;
@@ -93,6 +94,9 @@ pub(crate) fn read(
     {
         return Err("a query reads one table or more, and each only once".into());
     }
+    if reading.purpose == Purpose::Publish {
+        hidden_columns::check(&selects, &conditions, schema)?;
+    }
     Ok((QueryDef { name, params: declare::by_id(params), selects }, conditions))
 }
 
@@ -133,19 +137,10 @@ impl Reader<'_> {
             let order = Order { column: column.clone(), descending: *descending, limit };
             scope = Scope::Ordered { scope: Box::new(scope), order };
         }
-        let sources: Vec<_> = spec
-            .sources
-            .iter()
-            .zip(&tables)
-            .map(|(spec, table)| source(spec, table))
-            .collect::<Result<_, _>>()?;
         let mut filters = Vec::new();
         for clause in &spec.filters {
             let clause: Vec<_> =
                 clause.iter().map(|it| self.filter(it, &tables)).collect::<Result<_, _>>()?;
-            if self.reading.purpose == Purpose::Publish {
-                clause.iter().try_for_each(|filter| reveals_nothing(filter, &sources, &tables))?;
-            }
             match &clause[..] {
                 [plain] if plain.test != Test::In && !matches!(plain.value, Operand::Column { .. }) => {
                     filters.extend(clause)
@@ -154,7 +149,12 @@ impl Reader<'_> {
             }
         }
         Ok(Select {
-            sources,
+            sources: spec
+                .sources
+                .iter()
+                .zip(&tables)
+                .map(|(spec, table)| source(spec, table))
+                .collect::<Result<_, _>>()?,
             only: spec.only.as_ref().map(|only| self.operand(".only()", only, &names)).transpose()?,
             scope,
             filters,
@@ -282,30 +282,6 @@ impl Reader<'_> {
             OperandSpec::Null => None,
         };
         operand.ok_or_else(|| format!("{user} needs {}", expected(kind)))
-    }
-}
-
-/// Refuses a filter with which a client could find the value of a hidden column, by asking with different arguments.
-fn reveals_nothing(filter: &Filter, sources: &[Source], tables: &[&Table]) -> Result<(), String> {
-    let name = &filter.column;
-    let hides = |(source, table): &(&Source, &&Table)| {
-        table.column_named(name).is_some_and(|column| !source.columns.contains(column.id))
-    };
-    match sources.iter().zip(tables).find(hides).filter(|_| is_chosen_by_client(&filter.value)) {
-        Some((_, table)) => Err(format!(
-            "a client could find the hidden column `{}.{name}` by filtering it with different arguments: show that \
-             column, or compare it with a value that no argument decides",
-            table.name
-        )),
-        None => Ok(()),
-    }
-}
-
-fn is_chosen_by_client(operand: &Operand) -> bool {
-    match operand {
-        Operand::Param(_) => true,
-        Operand::Column { key, .. } => is_chosen_by_client(key),
-        Operand::Constant(_) | Operand::Caller => false,
     }
 }
 

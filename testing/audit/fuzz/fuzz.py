@@ -34,7 +34,7 @@ from wire.encodings import Binary, Json, forms_read
 
 words = [word for word in sys.argv[1:] if "=" not in word]
 SEED, SECONDS = int(words[0]) if words else 1, float(words[1]) if words[1:] else 25
-rng = random.Random(SEED)
+rng, constants_rng = random.Random(SEED), random.Random(-SEED - 1)
 pick, chance = rng.choice, lambda p: rng.random() < p
 ALL_KINDS = ["row", "point", "rect", "keys", "owned", "refkeys", "refowned", "shared"]
 MIX = dict(
@@ -144,8 +144,12 @@ def make_select(index, kind, free):
         by in VALUES and chance(0.4)
     ):
         s["filters"].append((c, pick(["==", "!="] if c == "grade" else ["==", "==", "!=", "<", "<=", ">", ">="])))
-        # A filter with an argument may not be on a hidden column.
-        s["hidden"] = {t: [other for other in hidden if other != c] for t, hidden in s["hidden"].items()}
+    # No argument may decide a filter on a hidden column, so it has a constant.
+    s["constants"] = {
+        j: constants_rng.choice(VALUES[c])
+        for j, (c, _) in enumerate(s["filters"])
+        if any(c in hidden for hidden in s["hidden"].values())
+    }
     return s
 
 
@@ -175,7 +179,8 @@ def source_of(name, selects):
         text = f"q.from({','.join(f'{t}.{listed(t)}' for t in s['hidden'])}).only(a.only{i})"
         params.append(f"only{i}:t.list(t.string()).optional()")
         for j, (column, test) in enumerate(s["filters"]):
-            text += f'.where("{column}","{test}",a.f{i}_{j})'
+            value = json.dumps(s["constants"][j]) if j in s["constants"] else f"a.f{i}_{j}"
+            text += f'.where("{column}","{test}",{value})'
             params.append(f"f{i}_{j}:{PARAM.get(column, 't.float()')}.optional()")
         aimed = f"a.c{i}"
         for table in s["through"]:
@@ -680,7 +685,10 @@ class Aim:
     def __init__(self, s, args, added, state):
         i, kind = s["i"], s["kind"]
         self.select, self.keys, self.owner, self.zones, self.anchors = s, None, None, [], []
-        self.filters = [(c, test, args[f"f{i}_{j}"]) for j, (c, test) in enumerate(s["filters"]) if f"f{i}_{j}" in args]
+        values = args | {f"f{i}_{j}": value for j, value in s["constants"].items()}
+        self.filters = [
+            (c, test, values[f"f{i}_{j}"]) for j, (c, test) in enumerate(s["filters"]) if f"f{i}_{j}" in values
+        ]
         tables = [
             t
             for t in s["hidden"]

@@ -76,6 +76,57 @@ fn no_argument_decides_a_filter_on_a_hidden_column() {
     }
 }
 
+fn game_that_hides_gold(selects: &str) -> Result<(), String> {
+    let text = format!(
+        "export const pet = table({{ id: t.key(), gold: t.u8(), least: t.u8(), kin: t.list(t.u8()), pal: t.key() }});
+        export const ware = table({{ id: t.key(), price: t.u8() }});
+        export const x = query({{ who: t.key() }}, (q, a) => {{
+            const [me, pets, wares] = [q.row(pet, q.caller), q.from(pet.with('pal')).keys(a.who), q.from(ware).keys(1)];
+            return {selects};
+        }});"
+    );
+    compile(&text, None).map(drop)
+}
+
+/// Bug wicket-2.
+#[test]
+fn no_row_that_a_client_controls_or_names_gives_a_hidden_column_away() {
+    for selects in [
+        "pets.where('gold', '>=', me.least)",
+        "pets.where('gold', 'in', me.kin)",
+        "pets.whereAny(['pal', '==', 1], ['gold', '==', q.row(pet, me.pal).least])",
+        "pets.where('gold', '>=', q.row(ware, 1).price)",
+        "wares.where('price', '<=', q.row(pet, a.who).gold)",
+        "wares.where('price', '<=', q.row(pet, me.pal).gold)",
+        "q.from(pet.with('least')).keys(q.caller).where('least', '<=', q.row(pet, a.who).gold)",
+        "[wares.where('price', '<=', q.row(pet, a.who).gold), q.from(pet).keys(q.caller)]",
+    ] {
+        let error = game_that_hides_gold(selects).expect_err(selects);
+        assert!(error.contains("hidden column `pet.gold`"), "{selects}: {error}");
+    }
+    for selects in [
+        "pets.where('gold', '==', me.gold)",
+        "pets.where('gold', '==', q.row(pet, me.pal).gold)",
+        "q.from(pet).keys(1).where('gold', 'in', q.row(pet, me.pal).kin)",
+        "q.from(pet.with('gold')).keys(1).where('gold', '>=', me.least)",
+        "wares.where('price', '<=', me.gold)",
+        "[wares.where('price', '<=', q.row(pet, a.who).gold), q.from(pet.with('gold')).keys(a.who)]",
+        "[wares.where('price', '<=', q.row(pet, me.pal).gold), q.from(pet.with('gold')).keys(me.pal)]",
+    ] {
+        game_that_hides_gold(selects).expect(selects);
+    }
+}
+
+/// What is left of bug wicket-2.
+#[test]
+#[should_panic(expected = "the client can try each value")]
+fn no_call_lets_a_client_try_values_in_its_own_column_of_the_same_name() {
+    let game = "export const pet = table({ id: t.key(), gold: t.u8() });
+        export const pretend = call(pet, { gold: t.u8() }, (ctx, { gold }) => ctx.update(pet, ctx.key, { gold }));
+        export const x = query({}, (q) => q.from(pet.without('gold')).keys(1).where('gold', '>=', q.row(pet, q.caller).gold));";
+    assert!(compile(game, None).is_err(), "the client can try each value");
+}
+
 const PET: &str =
     "export const pet = table({ id: t.key(), age: t.u16(), fur: t.string().default('brown') });";
 
