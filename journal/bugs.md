@@ -117,7 +117,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [sockets-8](bugs/sockets-8-provider-takes-an-own-keys-player.md) | A provider's user takes the character of a player of the studio's own key | partly fixed |
 | [trails-6](bugs/trails-6-load-under-a-disputed-clock-loses-rows.md) | While clocks are disputed, a load takes rows whose room is missing | fixed |
 | [walls-5](bugs/walls-5-paused-load-loses-rows-without-rooms.md) | A paused load takes rows whose room is missing, and the next publish deletes them | fixed |
-| [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | fixed |
+| [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | open |
+| [wicket-1](bugs/wicket-1-thrown-connect-loses-disconnect.md) | A throwing `onConnect` cost its player `onDisconnect`, or overwrote its play | fixed |
+| [wicket-4](bugs/wicket-4-old-gateway-loses-both-hooks.md) | On a gateway of release 0.5, a throwing `onConnect` lost both hooks | fixed |
+| [wicket-5](bugs/wicket-5-bad-publish-uses-up-the-hook.md) | A bad publish still uses up `onConnect` | open, as k-hook-throws |
+| [wicket-3](bugs/wicket-3-mended-hook-is-late.md) | A mended `onConnect` came 30 s late if the publish added an index | closed: the retry is undone |
 | [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | partly fixed |
 | [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | partly fixed |
 | [vault-2](bugs/vault-2-early-nodes-trim-the-history.md) | Nodes that started before the directory's trimmed the log that the backup lacked | fixed |
@@ -428,7 +432,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-10](bugs/desk-10-moment-before-a-list-has-open-keys.md) | The last moment before `load --subjects` restores with neither its claims nor the wait | fixed |
 | [desk-4](bugs/desk-4-salvage-ends-the-wait-for-issuers.md) | `restore --from-folders` of release 0.4's folders ends the wait for issuers | fixed |
 | [k-ban](bugs/k-ban.md) | A player who is banned without a kick plays on | fixed |
-| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | fixed |
+| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | partly fixed |
+| [wicket-2](bugs/wicket-2-row-gives-a-hidden-column-away.md) | A filter that reads `q.row()` gives a hidden column away | partly fixed |
 | [k-open-port](bugs/k-open-port-proxy-header-from-any-peer.md) | `--proxy-protocol` believes any peer | fixed |
 | [k-open-port](bugs/k-open-port.md) | A gateway serves its metrics to players | fixed |
 | [k-tickets](bugs/k-tickets.md) | TLS tickets keep a secret that has been rotated out | open |

@@ -4,6 +4,8 @@
 
 Two bugs needed a hook to run later than the connection that it belongs to: [a ban without a kick](bugs/k-ban.md), and [an `onConnect` that throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md). Both hooks read the player's claims, which only the gateway has while they are current.
 
+Rechecks were built for both, and kept only for the ban. The retry of `onConnect` lost data in games that work today, and its bug's file says why. [on-connect-retry.patch](on-connect-retry.patch) has that attempt.
+
 ## The options
 
 Only the last was built, so the others have no figures.
@@ -18,9 +20,9 @@ Only the last was built, so the others have no figures.
 
 ## The design
 
-A recheck is a `Presence` with a combination of flags that was unused, so it works before `finalize`. The shard runs `onAdmit`, and an `onConnect` that is owed. If that changes nothing, it answers without a transaction. A refusal commits, so a deposed writer puts nobody out.
+A recheck is a `Presence` with a combination of flags that was unused, so it works before `finalize`. The shard runs `onAdmit`. If that accepts, it answers without a transaction. A refusal commits, so a deposed writer puts nobody out.
 
-A game without `onAdmit` makes no rechecks unless its `onConnect` has thrown. In one with it, each connection makes one every three or four seconds. The pause grows with the hook's time, so that 5,000 players in busy zones take at most a tenth of a node's time, unless a run takes over 5 ms.
+A game without `onAdmit` makes no rechecks. In one with it, each connection makes one every three or four seconds. The pause grows with the hook's time, so that 5,000 players in busy zones take at most a tenth of a node's time, unless a run takes over 5 ms.
 
 No call waits for a recheck. Its answer does not count as progress of the row's route, or it would put off the refusal of a stuck call (C8), and it does not confirm the connection.
 A node of release 0.5 takes it for a renewal and commits it, so the gateway asks such a node only once a minute.

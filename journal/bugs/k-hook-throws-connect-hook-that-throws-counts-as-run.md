@@ -1,30 +1,39 @@
 # k-hook-throws: An `onConnect` that throws counts as having run
 
-**Status:** fixed
+**Status:** open
 
 **Class:** lost data
 
 ## How it showed
 
-A review of the known bugs against the promises (by a model) found it. While a bad publish makes `onConnect` throw, players are let in without its effects, and the fix does not run it for them. The same bug of `onDisconnect` is [fixed](season-4-disconnect-hook-that-throws-is-lost.md).
+A review of the known bugs against the promises (by a model) found it. While a bad publish makes `onConnect` throw, players are let in without its effects, and the fix does not run it for them. The manual says so. The same bug of `onDisconnect` is [fixed](season-4-disconnect-hook-that-throws-is-lost.md).
 
 ## Cause
 
-`Obstacle::holds_up` did not let `onConnect` wait after an exception. A hook that waits needs the player's claims later, and to store those gave it stale roles ([access-850](access-850-waiting-connect-hook-keeps-old-roles.md)). To turn the player away, as at a limit, would let one bug lock everybody out.
+`Obstacle::holds_up` does not let `onConnect` wait after an exception.
 
-## Fix
+## Why it is open
 
-The lease opens and the row stays offline, which needs no new record. The answer has the gateway [recheck](../rechecks.md) the connection, with its own claims, until the hook has worked. Calls go ahead meanwhile. The writer keeps one entry for each such player who is connected, and runs the hook at most every 30 s, for a new connection, or after a publish.
+A hook that waits needs the player's claims later, and to store those gave it stale roles ([access-850](access-850-waiting-connect-hook-keeps-old-roles.md)). To turn the player away, as at a limit, would let one bug lock everybody out of a published game that works today.
 
-The first version retried every exception, and the simulator failed many seeds. Its hook only updates the player's row, and so throws for each newcomer, who then joins by a call. That is plain use: such a player would have got the hook half a minute into its play, and no `onDisconnect` before then. A test's game that only inserts the row has the mirror image. So those two errors about the hook's own row still end it.
-To end every hook that has no row, as for `onDisconnect`, was rejected: newcomers whose rows the hook creates lose the most by a bad publish.
+## An attempt that was undone
 
-## Cost
+The lease opened and the row stayed offline. The gateway then [rechecked](../rechecks.md) the connection with its live claims, every 30 s and after a publish, until the hook had worked. Calls went ahead meanwhile. [on-connect-retry.patch](../on-connect-retry.patch) has the code, the tests and the documents, and names the commit to which it applies.
 
-The hook may run after some of the player's calls. A player who leaves before it has worked gets neither hook, as C10 requires, so a published game whose `onConnect` throws as a matter of course in any other way loses its `onDisconnect`. The changelog has the step. A gateway of release 0.5 does not recheck, so its players get the hook when they next connect or move.
+The first version retried every exception, and the simulator failed many seeds, since its own hook throws for each newcomer. The second exempted two errors about the hook's own row. That was the warning that we missed: an independent tester at once found a third error of plain use ([wicket-1](wicket-1-thrown-connect-loses-disconnect.md)), and a bad publish with an exempt one ([wicket-5](wicket-5-bad-publish-uses-up-the-hook.md)). It also found a loss in a mixed cluster ([wicket-4](wicket-4-old-gateway-loses-both-hooks.md)) and a late retry ([wicket-3](wicket-3-mended-hook-is-late.md)).
+
+**Two situations cannot be told apart.** In one, a bad publish makes the hook throw, and its author wants it to run later. In the other, a correct game's hook throws for a newcomer who has no row, which the manual gives as a way to end it, and the newcomer then joins by a call. Both can give the same TypeError on the same state. The first needs a later run. In the second, a later run overwrites play that has committed, and breaks CA6.
+
+| Other rule | Why it fails |
+|---|---|
+| Count the player as online, and retry too | It keeps `onDisconnect`, but the late run still overwrites play |
+| Retry only after a publish | Any publish, even of another function, runs the hook in the midst of play |
+| Retry only while the player has no row | The late hook makes no second row, but repeats for ever in a correct game, and can have other effects after calls that should have waited for it |
+| Hold the player's calls until the hook works | The correct game's newcomers can never join |
+| Use the new rule only for games published after the upgrade | The same source loses data from its next publish |
+
+Only the game can say which it means, and a way to say so would be a new feature.
 
 ## Test
 
-The two tests of `a_connect_hook_that_throws` in `crates/shard/tests/shard/throwing.rs`, `a_connect_hook_that_has_thrown_is_asked_for_now_and_then_and_after_a_publish_until_it_has_run` in the gateway's `presence.rs`, and on real processes `a_connected_player_gets_a_mended_connect_hook_and_is_put_out_by_a_ban_without_a_kick` in `access.rs`. The test on real processes was seen to fail without the fix.
-
-`slow_hooks_take_a_quarter_of_the_thread` in the node's tests ended its hook by an exception, and now does so by `ctx.reject`. Its counts and limits are the same.
+`a_connect_hook_that_throws_runs_after_the_fix_for_a_player_who_is_still_there` in `crates/shard/tests/shard/throwing.rs` is expected to fail.

@@ -232,8 +232,7 @@ impl Presence {
         Self { needs_admission: true, is_last: true, ..self }
     }
 
-    /// Such news runs `onAdmit` again, and an `onConnect` that has thrown. The outcome is a rejection, or the seconds until
-    /// the next recheck as a float, or null if none is needed. An arrival that needs no admission has the same outcomes.
+    /// Such news runs `onAdmit` again. The outcome is a rejection, or the seconds until the next recheck as a float.
     /// Release 0.5 takes it for a renewal that runs `onAdmit`.
     pub fn is_recheck(&self) -> bool {
         self.online && self.is_last && self.needs_admission

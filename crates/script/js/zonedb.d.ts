@@ -403,8 +403,6 @@ declare module "zonedb" {
    * that are gone mark nobody offline. So a publish that takes `onDisconnect` from its table must name it, and one that
    * takes only `onConnect` is refused.
    *
-   * If the hook throws, the player is let in, and the hook is tried again for as long as the player stays.
-   *
    * If the hook exceeds a limit of a run, none of the connection's calls to the player's row runs. A client that had
    * been welcomed stops after its second try, and reports the error. In a game with `onAdmit` the client is not
    * welcomed, and goes on trying.

@@ -180,7 +180,7 @@ impl Connection {
             Outcome::Pending => Err(self.forbid(cx, "`onAdmit` cannot ask".into())),
             Outcome::Committed(stamp) => {
                 self.access.earlier = None;
-                self.access.rechecks.on_accepted(cx, &stamp);
+                self.access.rechecks.on_accepted(cx);
                 self.access.admitted.get_or_insert(Stamp(stamp.as_int().unwrap_or_default() as u64));
                 self.access.early_kick.take().map_or(Ok(()), |kick| self.on_kick(cx, &kick))
             }

@@ -1,4 +1,4 @@
-//! Has the player's shard run `onAdmit` again every few seconds, and an `onConnect` that has thrown until it works.
+//! Has the player's shard run `onAdmit` again every few seconds.
 //!
 //! Nothing waits for a recheck, and it confirms nothing. One that is lost is not repeated before the next is due.
 
@@ -23,16 +23,15 @@ fn pause_in(value: &Value) -> Option<Duration> {
 pub struct Schedule(Option<Moment>);
 
 impl Schedule {
-    /// Takes the value with which a shard has accepted an arrival. Renewals must not put off a recheck that is planned.
-    pub fn on_accepted(&mut self, cx: &Context, value: &Value) {
-        let pause = if cx.schema.access().has_admit_hook { Some(RECHECK_PAUSE_MIN) } else { pause_in(value) };
-        self.0 = pause.map(|pause| self.0.unwrap_or(cx.now + pause));
+    /// A shard has accepted an arrival. Renewals must not put off a recheck that is planned.
+    pub fn on_accepted(&mut self, cx: &Context) {
+        self.0 = cx.schema.access().has_admit_hook.then(|| self.0.unwrap_or(cx.now + RECHECK_PAUSE_MIN));
     }
 
-    /// A publish may have mended `onConnect`. In a game with `onAdmit`, the new verdict runs that hook.
+    /// A publish runs the hook itself, or has removed it.
     pub fn on_new_game(&mut self, cx: &Context) {
-        let has_admit_hook = cx.schema.access().has_admit_hook;
-        self.0 = self.0.map(|due| if has_admit_hook { due.max(cx.now + RECHECK_PAUSE_MIN) } else { cx.now });
+        let due = self.0.filter(|_| cx.schema.access().has_admit_hook);
+        self.0 = due.map(|due| due.max(cx.now + RECHECK_PAUSE_MIN));
     }
 
     /// Returns the outcome of a recheck if it is a refusal.
@@ -40,7 +39,6 @@ impl Schedule {
         match outcome {
             // The next recheck asks the present game.
             _ if news.game_version != cx.map().game_version => {}
-            Outcome::Committed(Value::Null) if !cx.schema.access().has_admit_hook => self.0 = None,
             Outcome::Committed(value) => {
                 self.0 = Some(cx.now + pause_in(&value).unwrap_or(PAUSE_AT_OLD_NODE))
             }

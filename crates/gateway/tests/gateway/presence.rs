@@ -491,18 +491,10 @@ fn rechecks_are_seldom_at_a_slow_hook_or_an_old_node_and_go_on_after_a_failure()
     assert!(rechecks_within(&mut rig, 12, Value::Float(2.5)) > 0);
 }
 
-/// Bug k-hook-throws.
 #[test]
-fn a_connect_hook_that_has_thrown_is_asked_for_now_and_then_and_after_a_publish_until_it_has_run() {
-    let schema = Schema { presence: Some(TableId(0)), ..Schema::default() };
-    let mut rig = Rig::new(schema.clone(), |_| {});
-    list(&mut rig);
-    answer_report(&mut rig);
-    rig.connect(1, None);
-    assert_eq!(rechecks_within(&mut rig, 70, Value::Float(30.0)), 2);
-    rig.publish(schema.clone());
-    assert_eq!(rechecks_within(&mut rig, 3, Value::Null), 1);
-    rig.publish(schema);
+fn a_game_without_on_admit_makes_no_rechecks() {
+    let mut rig = with_admitted_player();
+    rig.publish(Schema { presence: Some(TableId(0)), ..Schema::default() });
     assert_eq!(rechecks_within(&mut rig, 70, Value::Null), 0);
 }
 

@@ -199,8 +199,7 @@ fn slow_calls_take_a_quarter_of_the_thread() {
 
 #[test]
 fn slow_hooks_take_a_quarter_of_the_thread() {
-    let hooks =
-        "export const came = onConnect(player, (ctx) => { ctx.log('ran'); ctx.reject('took 20 ms'); });
+    let hooks = "export const came = onConnect(player, (ctx) => spend(ctx, { ms: 20 }));
         export const went = onDisconnect(player, (ctx) => spend(ctx, { ms: 20 }));";
     let mut world = World::new(3, hooks);
     let (began, writer) = (world.rig.now, world.writer(ZONE));

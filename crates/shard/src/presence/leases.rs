@@ -15,8 +15,7 @@
 //! A disconnect hook that throws or goes beyond a limit (see `completing`) rests, and is then tried again. Its row keeps one
 //! lease meanwhile. A player who comes back has thus never been offline, and the hook is no longer due.
 //! A connect hook cannot wait so. Its player's claims would go stale, and the disconnect hook would wait behind it.
-//! So at a limit its arrival is declined, and no lease opens. If it throws, the lease opens and the row stays offline, until
-//! a later arrival or a recheck brings the claims of a connection that is still there.
+//! So its arrival is declined, and no lease opens.
 
 use crate::limits::{CHORES_PER_TICK, LAPSED_LINGERS, LEASE_CHECK_EVERY};
 use crate::presence::gateways::{Gateways, Review};
@@ -127,7 +126,7 @@ pub fn plan_hook(
     let origin = Some(CallId { caller: row.key(), session: SessionId(0), number: 0 });
     let scene = Scene { row, caller: Some(row.key()), origin, ..Scene::default() };
     let scene =
-        Scene { awaits_fix: matches!(entry, Entry::Connect) || tx.state.rows.contains_key(&row), ..scene };
+        Scene { awaits_fix: matches!(entry, Entry::Disconnect) && tx.state.rows.contains_key(&row), ..scene };
     let run = Failure::split(tx.run(context, entry, &Cells::default(), scene))?;
     let plan = run.map(|(_, plan)| plan).inspect_err(|reason| tx.log_failure(entry, row, reason));
     Ok(plan.unwrap_or_default())
@@ -191,7 +190,6 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     watch.looked_at = (review.steady, wall);
     if wall >= watch.next_scan || watch.next_scan - wall > LEASE_CHECK_EVERY {
         watch.next_scan = wall + LEASE_CHECK_EVERY;
-        watch.thrown.retain(|row, _| state.system_state.leases.get(row).is_some_and(|leases| !leases.online));
         let has_gone = |leases: &Leases| leases.online && leases.held.iter().all(Lease::has_lapsed);
         writer.waits.retain_hooks(|row| state.system_state.leases.get(&row).is_some_and(has_gone));
         let changed = state

@@ -3,7 +3,7 @@
 //! A lease belongs to one session at one gateway, and only that gateway's news changes it. So nothing that a client says
 //! on one connection can end the lease of another.
 
-use crate::limits::{LEASES_PER_ROW, LONG_REST_MIN};
+use crate::limits::LEASES_PER_ROW;
 use crate::outputs::Held;
 use crate::presence::{admission, leases, rechecks};
 use crate::txn::completing::Obstacle;
@@ -64,7 +64,7 @@ pub fn serve_presence(mut tx: Transaction, context: &mut Context, news: &Presenc
         (!context.greets(news.row) || news.needs_admission) && context.game_version < news.game_version;
     tx.claims.clone_from(&news.claims);
     if news.is_recheck() && !lacks_game {
-        return rechecks::serve_recheck(tx, context, news);
+        return rechecks::serve_recheck(tx, context, news.row);
     }
     if lacks_game || news.needs_admission && tx.must_wait(context, Entry::Admit, news.row.key()) {
         return tx.reply(Err(Decline::Early));
@@ -79,7 +79,7 @@ pub fn serve_presence(mut tx: Transaction, context: &mut Context, news: &Presenc
     }
 }
 
-pub(super) fn open_lease(mut tx: Transaction, context: &mut Context, news: &Presence, done: Outcome) -> Held {
+fn open_lease(mut tx: Transaction, context: &mut Context, news: &Presence, done: Outcome) -> Held {
     let Presence { row, mut session, mut connection, gateway, .. } = *news;
     let mut leases = tx.state.system_state.leases.get(&row).cloned().unwrap_or_default();
     let has_left = |it: &Lease| is_of(it, session, news) && it.is_closed() && it.connection >= connection;
@@ -100,22 +100,13 @@ pub(super) fn open_lease(mut tx: Transaction, context: &mut Context, news: &Pres
     connection = old.map_or(connection, |old| old.connection.max(connection));
     let lease = Lease { session, connection, gateway, status: Status::Open };
     let is_new = old != Some(lease);
-    let owes_hook = context.greets(row)
+    let connects = context.greets(row)
         && !news.is_beside_verdict()
         && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
-    let runs_hook =
-        owes_hook && (is_new || !tx.writer.lease_watch.is_hook_resting(row, tx.wall, context.game_version));
-    let hook = match runs_hook.then(|| plan_connect_hook(&mut tx, context, row)).transpose() {
-        Ok(hook) => hook.flatten(),
+    let hook = match connects.then(|| plan_connect_hook(&mut tx, context, row)).transpose() {
+        Ok(hook) => hook,
         Err(decline) => return tx.reply(Err(decline)),
     };
-    let connects = hook.is_some();
-    // A connection that needs admission is rechecked in any case.
-    let done =
-        if owes_hook && !connects && !news.needs_admission { rechecks::after(LONG_REST_MIN) } else { done };
-    if news.is_recheck() && !is_new && !connects {
-        return rechecks::unchanged(tx, done);
-    }
     if is_new || connects {
         leases.held.push(lease);
         leases.online |= connects;
@@ -127,12 +118,7 @@ pub(super) fn open_lease(mut tx: Transaction, context: &mut Context, news: &Pres
     tx.answer(if connects { Cause::Connect(row) } else { Cause::Upkeep }, done)
 }
 
-/// `None` if the hook has thrown. Its player is let in all the same, or one bug would lock everybody out.
-fn plan_connect_hook(
-    tx: &mut Transaction,
-    context: &mut Context,
-    row: RowId,
-) -> Result<Option<Plan>, Decline> {
+fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) -> Result<Plan, Decline> {
     let turned_away = Decline::Limit(Limit::ConnectHook);
     if tx.writer.lease_watch.turns_away(row, context.wall, context.game_version) {
         return Err(turned_away);
@@ -141,26 +127,17 @@ fn plan_connect_hook(
     if context.logic.is_exported() || tx.must_wait(context, Entry::Connect, row.key()) {
         return Err(Decline::Early);
     }
-    let hindrance = match leases::plan_hook(tx, context, Entry::Connect, row) {
-        Ok(plan) => return Ok(Some(plan)),
-        Err(hindrance) => hindrance,
-    };
-    match hindrance.obstacle {
-        Obstacle::Unindexed | Obstacle::Unserved | Obstacle::Undated => Err(Decline::Early),
+    leases::plan_hook(tx, context, Entry::Connect, row).map_err(|hindrance| match hindrance.obstacle {
+        Obstacle::Unindexed | Obstacle::Unserved | Obstacle::Undated => Decline::Early,
         Obstacle::Quota | Obstacle::RowNotReady | Obstacle::FailedMigration | Obstacle::Stay => {
-            Err(Decline::Overloaded)
+            Decline::Overloaded
         }
-        Obstacle::Threw => {
-            tx.log_failure(Entry::Connect, row, &format!("{}. It will be tried again", hindrance.reason));
-            tx.writer.lease_watch.thrown.insert(row, (tx.wall, context.game_version));
-            Ok(None)
-        }
-        Obstacle::Limit => {
+        Obstacle::Threw | Obstacle::Limit => {
             tx.log_failure(Entry::Connect, row, &format!("{}. Its player is turned away", hindrance.reason));
             tx.writer.lease_watch.turned_away.insert(row, (tx.wall, context.game_version));
-            Err(turned_away)
+            turned_away
         }
-    }
+    })
 }
 
 fn close_lease(mut tx: Transaction, news: &Presence) -> Held {

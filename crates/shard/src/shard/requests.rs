@@ -143,11 +143,7 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
         return tx.reply(Err(Decline::Early));
     }
     if let Some(arrival) = call.arrival.as_ref().filter(|arrival| arrival.row == call.row)
-        && let has_thrown = tx.writer.lease_watch.has_hook_thrown(call.row, context.game_version)
-        && !system_state
-            .leases
-            .get(&call.row)
-            .is_some_and(|it| it.is_held(context.greets(call.row) && !has_thrown))
+        && !system_state.leases.get(&call.row).is_some_and(|it| it.is_held(context.greets(call.row)))
     {
         rare!("shard: call overtook its caller's arrival");
         if has_waited && context.greets(call.row) {

@@ -60,8 +60,6 @@ pub struct Draft<'a> {
     pub obstacle: Option<(Obstacle, String)>,
     /// Whether some of the run's time and memory has gone into migrating rows.
     pub has_migrated: bool,
-    /// The error of its last attempt to update its own row while that was missing, or to insert it while it was there.
-    pub own_row_error: Option<String>,
     /// The row in whose migration they have ended.
     pub spent_on: Option<Row>,
     pub claims: Option<&'a Claims>,
@@ -103,7 +101,6 @@ impl<'a> Draft<'a> {
             keeps_positions: false,
             obstacle: None,
             has_migrated: false,
-            own_row_error: None,
             spent_on: None,
             claims: None,
             neighbours_read: Frontier::default(),
@@ -156,12 +153,6 @@ impl<'a> Draft<'a> {
             let remedy = if may_be_copy { ": send it a message if `ctx.get` does not find it" } else { "" };
             format!("{} is not in this shard{remedy}", self.name(id))
         })
-    }
-
-    fn note_error_about(&mut self, id: RowId, why: &str) {
-        if id == self.scene.row {
-            self.own_row_error = Some(why.to_owned());
-        }
     }
 
     pub(super) fn name(&self, id: RowId) -> String {
@@ -280,7 +271,7 @@ impl<'a> Draft<'a> {
             return Err(format!("the key {key} is too large"));
         }
         let id = RowId::new(table, key);
-        self.check_chosen(id).inspect_err(|why| self.note_error_about(id, why))?;
+        self.check_chosen(id)?;
         self.write(id, cells)
     }
 
@@ -663,7 +654,7 @@ impl Host for Draft<'_> {
                 Key::FIRST_MINTED
             ));
         }
-        self.check_chosen(id).inspect_err(|why| self.note_error_about(id, why))?;
+        self.check_chosen(id)?;
         self.check_vacant(id)?;
         if let Some(deleted) = self.state.rows.get(&id) {
             // The net change is an update, and an update never takes a column away.
@@ -681,13 +672,7 @@ impl Host for Draft<'_> {
     }
 
     fn update(&mut self, id: RowId, patch: &Cells) -> Result<(), String> {
-        let old = match self.existing(id) {
-            Ok(old) => old,
-            Err(why) => {
-                self.note_error_about(id, &why);
-                return Err(why);
-            }
-        };
+        let old = self.existing(id)?;
         let added = patch.view().columns() & !old.view().columns();
         let mut wanted = patch.view().columns();
         if !added.is_empty() {

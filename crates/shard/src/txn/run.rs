@@ -191,15 +191,9 @@ impl<'a> Transaction<'a> {
             };
             draft.meet(obstacle, error.reason.clone());
         }
-        // A connect hook that just updates its row, or just inserts it, is not for newcomers, or only for them. No fix will come.
-        let is_not_for_player = |error: &RunError| {
-            matches!(entry, Entry::Connect)
-                && draft.own_row_error.as_ref().is_some_and(|it| error.reason.contains(it))
-        };
         // If a publish has broken its arguments, the operator has ordered that it become a dead letter.
         if let Some(error) = value.as_ref().err().filter(|it| it.kind == RunErrorKind::Threw)
             && Obstacle::Threw.holds_up(entry, &scene)
-            && !is_not_for_player(error)
             && entry.handler().is_none_or(|name| context.logic.accepts(name, args))
         {
             draft.meet(Obstacle::Threw, error.reason.clone());

@@ -18,8 +18,6 @@ pub struct LeaseWatch {
     pub repeated: Vec<Kick>,
     /// The rows whose connect hooks have lately gone beyond a limit, with when, and the version of the game that ran.
     pub turned_away: BTreeMap<RowId, (Timestamp, u64)>,
-    /// The same for the connect hooks that have thrown, for as long as their rows have leases and are offline.
-    pub thrown: BTreeMap<RowId, (Timestamp, u64)>,
 }
 
 impl LeaseWatch {
@@ -32,7 +30,6 @@ impl LeaseWatch {
             due: VecDeque::new(),
             repeated: Vec::new(),
             turned_away: BTreeMap::new(),
-            thrown: BTreeMap::new(),
         }
     }
 
@@ -51,18 +48,6 @@ impl LeaseWatch {
     pub fn turns_away(&mut self, row: RowId, wall: Timestamp, game_version: u64) -> bool {
         self.turned_away.retain(|_, (since, version)| is_resting(*since, wall) && *version == game_version);
         self.turned_away.contains_key(&row)
-    }
-
-    /// Whether the row's connect hook has thrown under this game, so that calls do not wait for it.
-    pub fn has_hook_thrown(&self, row: RowId, game_version: u64) -> bool {
-        self.thrown.get(&row).is_some_and(|(_, version)| *version == game_version)
-    }
-
-    /// Whether that was so lately that only a new connection is worth another run.
-    pub fn is_hook_resting(&self, row: RowId, wall: Timestamp, game_version: u64) -> bool {
-        self.thrown
-            .get(&row)
-            .is_some_and(|(since, version)| is_resting(*since, wall) && *version == game_version)
     }
 
     /// At once, if the clock has been set back.

@@ -1,11 +1,10 @@
-//! Replies, returned messages, single timers and hooks wait if they throw, and an outage makes none of them throw.
+//! Replies, returned messages, single timers and disconnect hooks wait if they throw, and an outage makes none of them throw.
 
 use crate::completing::{HEAD, begin, begin_each_kind, count, dead_letters, number, troubles, world};
 use crate::game::player;
 use crate::world::{SHARDS, World, key_at, middle};
 use std::time::Duration;
-use zonedb_format::request::{Answer, Ask, Call, Decline, Outcome, Presence};
-use zonedb_model::access::Claims;
+use zonedb_format::request::{Answer, Ask, Outcome, Presence};
 use zonedb_model::{GatewayId, SessionId, ShardId, Value};
 use zonedb_shard::Limits;
 
@@ -233,19 +232,44 @@ fn a_rejection_or_the_deletion_of_its_row_ends_a_disconnect_hook() {
     }
 }
 
-const GREETER: &str = "export const hello = onConnect(player, (ctx) => { ctx.log('tried'); complete(ctx); if (ctx.hasRole('gm')) add(ctx, 1000); });
-    export const bye = onDisconnect(player, (ctx) => add(ctx, 10));";
-
-/// A player whose connect hook has just thrown, and its arrival.
-fn greeted_in_vain() -> (World, u64, Presence) {
-    let mut world = world(Limits::default(), THROWS, GREETER);
+/// Bug k-hook-throws.
+#[test]
+#[should_panic(expected = "the hook has counted as run")]
+fn a_connect_hook_that_throws_runs_after_the_fix_for_a_player_who_is_still_there() {
+    let hook = "export const hello = onConnect(player, complete);";
+    let mut world = world(Limits::default(), THROWS, hook);
     world.gateways = vec![GatewayId(1)];
     let key = world.join(A, A);
     let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
     let news = Presence { row, session, connection: 1, gateway, online: true, ..Presence::default() };
-    let claims = Some(Claims { roles: vec!["gm".into()], values: Vec::new() }.into());
-    assert_eq!(pause_after(&mut world, Presence { claims, ..news.clone() }), Value::Float(30.0));
-    (world, key, news)
+    world.pursue(row, Ask::Presence(news));
+    mend(&mut world, hook);
+    world.wait(300);
+    assert_eq!(count(&world, key), 1, "the hook has counted as run");
+}
+
+/// Bug wicket-1. A hook that throws for each newcomer must not cost them `onDisconnect`, nor run in the midst of their play.
+#[test]
+fn a_connect_hook_that_throws_for_a_newcomer_never_runs_late_and_is_followed_by_the_disconnect_hook() {
+    let hooks = "export const hello = onConnect(player, (ctx) => add(ctx, 1 + ctx.get(player, ctx.key).count));
+        export const enter = call(player, {}, (ctx) => { ctx.insert(player, { id: ctx.key, at: ctx.zone.centre }); });
+        export const bye = onDisconnect(player, (ctx) => add(ctx, 10));";
+    for seconds in [0, 40] {
+        let mut world = world(Limits::default(), "", hooks);
+        world.gateways = vec![GatewayId(1)];
+        let key = key_at(A, 0);
+        let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
+        let news = Presence { row, session, connection: 1, gateway, online: true, ..Presence::default() };
+        world.pursue(row, Ask::Presence(news.clone()));
+        world.call(key, "enter", &[]).unwrap();
+        if seconds > 0 {
+            world.wait(seconds);
+            world.pursue(row, Ask::Presence(news.clone().recheck()));
+        }
+        world.pursue(row, Ask::Presence(Presence { online: false, ..news }));
+        world.wait(15);
+        assert_eq!(count(&world, key), 10, "after a visit of {seconds} s");
+    }
 }
 
 /// When the player's gateway is to recheck it.
@@ -253,71 +277,6 @@ fn pause_after(world: &mut World, news: Presence) -> Value {
     match world.pursue(news.row, Ask::Presence(news)) {
         Answer::Done { outcome: Outcome::Committed(value), .. } => value,
         other => panic!("{other:?}"),
-    }
-}
-
-/// Bug k-hook-throws.
-#[test]
-fn a_connect_hook_that_throws_runs_once_after_the_fix_with_the_claims_of_a_player_who_is_still_there() {
-    let (mut world, key, news) = greeted_in_vain();
-    world.fail_over(A);
-    world.call(key, "move", &[middle(B)]).unwrap();
-    mend(&mut world, GREETER);
-    for _ in 0..2 {
-        pause_after(&mut world, news.clone().recheck());
-        assert_eq!(count(&world, key), 1);
-    }
-    assert_eq!(pause_after(&mut world, news.clone().recheck()), Value::Null);
-    pause_after(&mut world, Presence { online: false, ..news });
-    world.wait(15);
-    assert_eq!(count(&world, key), 11);
-}
-
-#[test]
-fn a_connect_hook_that_throws_holds_up_no_call_rests_and_is_owed_no_disconnect_hook() {
-    let (mut world, key, news) = greeted_in_vain();
-    let call = Call { arrival: Some(news.clone().into()), ..world.new_call(key, "move", &[middle(A)]) };
-    world.fail_over(A);
-    assert_eq!(
-        world.ask(A, Ask::Call(call.clone())),
-        Err(Decline::Early),
-        "a new writer tries the hook first"
-    );
-    world.send(&call);
-    world.wait(1);
-    world.zone(A).writer.take_lines();
-    let (position, mut tries) = (world.zone(A).writer.position(), 0);
-    for _ in 0..100 {
-        assert_eq!(pause_after(&mut world, news.clone().recheck()), Value::Float(30.0));
-        tries += world.zone(A).writer.take_lines().iter().filter(|line| *line == "tried").count();
-        world.wait(1);
-    }
-    assert_eq!((tries, world.zone(A).writer.position()), (3, position));
-    pause_after(&mut world, Presence { online: false, ..news });
-    world.wait(15);
-    let wall = world.wall;
-    assert_eq!((count(&world, key), world.zone(A).writer.next_deadline(wall)), (0, None));
-}
-
-#[test]
-fn a_connect_hook_ends_if_it_updates_its_missing_row_or_inserts_its_existing_one() {
-    let (insert, update) = (
-        "ctx.insert(player, { id: ctx.key, at: ctx.zone.centre });",
-        "ctx.update(player, ctx.key, { count: 1 });",
-    );
-    let (caught, of_another) =
-        (format!("try {{ {insert} }} catch {{}} null.oops;"), update.replace("ctx.key", "999999"));
-    for (body, has_row, ends) in [
-        (insert, true, true),
-        (update, false, true),
-        (&caught, true, false),
-        (&of_another, false, false),
-        ("null.oops;", false, false),
-    ] {
-        let mut world = world(Limits::default(), body, GREETER);
-        let key = if has_row { world.join(A, A) } else { key_at(A, 0) };
-        let news = Presence { row: player(key), online: true, ..Presence::default() };
-        assert_eq!(pause_after(&mut world, news) == Value::Null, ends, "{body}");
     }
 }
 
@@ -337,4 +296,29 @@ fn a_recheck_takes_a_transaction_only_to_refuse() {
     let answer = world.pursue(news.row, Ask::Presence(news));
     let outcome = Outcome::Rejected("banned".into());
     assert_eq!(answer, Answer::Done { shard: A, position: position.next().next(), outcome });
+}
+
+/// The way that `docs/guides/access.md` gives.
+#[test]
+fn a_hook_that_accepts_whoever_is_online_turns_away_only_newcomers() {
+    let hooks = "import { onAdmit } from 'zonedb';
+        const isClosed = (ctx) => ctx.get(player, ctx.key).count >= 10;
+        const isOnline = (ctx) => ctx.get(player, ctx.key).count % 10 == 1;
+        export const door = onAdmit(player, (ctx) => { if (isClosed(ctx) && !isOnline(ctx)) ctx.reject('closed'); });
+        export const hello = onConnect(player, (ctx) => add(ctx, 1));
+        export const bye = onDisconnect(player, (ctx) => add(ctx, -1));
+        export const close = call(player, {}, (ctx) => add(ctx, 10));";
+    let mut world = world(Limits::default(), "", hooks);
+    world.gateways = vec![GatewayId(1)];
+    let key = world.join(A, A);
+    let (row, session, gateway) = (player(key), SessionId(1), GatewayId(1));
+    let news = Presence { row, session, connection: 1, gateway, online: true, ..Presence::default() };
+    let news = Presence { needs_admission: true, ..news };
+    pause_after(&mut world, news.clone());
+    world.call(key, "close", &[]).unwrap();
+    pause_after(&mut world, news.clone().recheck());
+    world.pursue(row, Ask::Presence(Presence { online: false, needs_admission: false, ..news.clone() }));
+    world.wait(15);
+    let answer = world.pursue(row, Ask::Presence(Presence { session: SessionId(2), ..news }));
+    assert!(matches!(answer, Answer::Done { outcome: Outcome::Rejected(_), .. }), "{answer:?}");
 }

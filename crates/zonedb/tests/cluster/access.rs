@@ -109,24 +109,36 @@ async fn calls_and_queries_that_require_a_role_refuse_all_who_lack_it() {
     assert_eq!(inspected.row("player", Key(1)).unwrap().get("name"), Some(text("Ada")));
 }
 
-/// Bugs k-hook-throws and k-ban.
+/// Bug k-ban. The player never falls silent, so nothing but the ban can end its connection.
 #[tokio::test]
-async fn a_connected_player_gets_a_mended_connect_hook_and_is_put_out_by_a_ban_without_a_kick() {
-    let good = source().replace("ctx.kick(`banned: ${reason}`);", "");
-    let bad = compile(&good.replace("if (ctx.get(player, ctx.key)) return;", "null.oops;"), None);
-    let cluster = Cluster::start(Shape { game: Some(bad.clone()), ..shape() }).await;
-    let player = Watched::connect(
-        cluster.client_builder(Key(7)).credential(jwt(7, json!({ "name": "Ada", "roles": "support" }))),
-    )
-    .await;
-    player.client.call("whoami", json!({})).await.unwrap();
-    let seen = player.client.subscribe("inspect", json!({ "who": 7 })).await.unwrap();
-    assert!(seen.row("player", Key(7)).is_none());
-    cluster.operator.publish(compile(&good, Some(&bad)), 1).await.unwrap();
-    let name = eventually("the hook to run", async || seen.row("player", Key(7))?.get("name")).await;
-    assert_eq!(name, Value::Text("Ada".into()));
-    ban(&cluster, 7).await;
+async fn a_player_who_keeps_calling_is_put_out_by_a_ban_without_a_kick_and_then_commits_nothing() {
+    let game = source().replace("ctx.kick(`banned: ${reason}`);", "")
+        + "export const sign = call(player, { name: t.string() }, (ctx, { name }) => ctx.update(player, ctx.key, { name }));";
+    assert!(!game.contains("ctx.kick(`banned"));
+    let cluster = Cluster::start(Shape { game: Some(compile(&game, None)), ..shape() }).await;
+    let master = client(&cluster, 1, json!({ "roles": ["gm"] })).await;
+    let player = Watched::connect(cluster.client_builder(Key(7)).credential(jwt(7, json!({})))).await;
+    let sign = async |number: u32| player.client.call("sign", json!({ "name": number.to_string() })).await;
+    sign(0).await.unwrap();
+    let (mut confirmed, mut sent) = (0, 0);
+    let keep_calling = eventually("the player to be put out", async || {
+        sent += 1;
+        if sign(sent).await.is_ok() {
+            confirmed = sent;
+        }
+        player.stopped.lock().unwrap().is_some().then_some(())
+    });
+    tokio::join!(keep_calling, ban(&cluster, 7));
     player.assert_forbidden("banned: spam").await;
+
+    assert!(sign(sent + 1).await.is_err());
+    let again = cluster.client_builder(Key(7)).credential(jwt(7, json!({}))).connect().await;
+    assert_eq!(code_of(again), Some(ErrorCode::Forbidden));
+    let seen = master.subscribe("inspect", json!({ "who": 7 })).await.unwrap();
+    let name = seen.row("player", Key(7)).unwrap().get("name");
+    // A call that was under way when the connection ended may have committed.
+    let is_from_before = (confirmed..=sent).any(|number| name == Some(Value::Text(number.to_string())));
+    assert!(is_from_before, "{name:?} after {confirmed} confirmed calls of {sent}");
 }
 
 #[tokio::test]
