@@ -3,7 +3,6 @@
 //! A filter tells how its two sides compare, so either side can give the other away. A client steers its arguments, and
 //! through its calls it may steer any column, and so any row that a column names.
 
-use crate::declare;
 use zonedb_model::conditions::Conditions;
 use zonedb_model::query::{Filter, Operand, Scope, Select};
 use zonedb_model::schema::Schema;
@@ -24,7 +23,7 @@ pub(crate) fn check(selects: &[Select], conditions: &[Conditions], schema: &Sche
 
 /// The name of a hidden column that the filter gives away.
 fn revealed(filter: &Filter, select: &Select, all: &[Select], schema: &Schema) -> Option<String> {
-    let table_of = |id| declare::find(schema, id).expect("tables are read first");
+    let table_of = |id| schema.tables.iter().find(|table| table.id == id).expect("tables are read first");
     let filtered = select.sources.iter().find_map(|source| {
         let table = table_of(source.table);
         let column = table.column_named(&filter.column).filter(|it| !source.columns.contains(it.id))?;
