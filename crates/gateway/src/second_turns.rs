@@ -94,6 +94,8 @@ impl SecondTurns {
             }
             if zones.is_empty() {
                 rare!("gateway: a closing earns a second turn");
+                // A turn of several frames, or two that are close together, list a client again.
+                clients.retain(|client| !due.contains(client));
                 due.extend_from_slice(clients);
             }
             !zones.is_empty()
@@ -103,4 +105,16 @@ impl SecondTurns {
         }
         due.len() >= most
     }
+}
+
+#[test]
+fn a_client_that_waits_twice_has_one_turn() {
+    let (mut turns, mut due) = (SecondTurns::default(), Vec::new());
+    let client = |slot| ClientId { slot, serial: 0 };
+    for slots in [[1, 2], [2, 3]] {
+        let (clients, zones) = (slots.map(client)[..].into(), [ShardId(0)][..].into());
+        turns.waiting.push(Waiting { clients, zones, stamp: Stamp(1), until: Moment(1) });
+    }
+    turns.take_due(Moment(0), (1, |_, _| true), 32, &mut due);
+    assert_eq!(due, [1, 2, 3].map(client));
 }
