@@ -11,6 +11,8 @@ These gaps are not among [the known issues](../README.md#known-issues), nor amon
 - The C# client has not been run in Unity, Godot or .NET, and Mono's TLS makes garbage for it ([csharp-client.md](csharp-client.md#not-covered)).
 - The systemd units are verified, and their flags parsed, but no test runs them under systemd ([react-and-packages.md](react-and-packages.md#not-covered)).
 - [The audit's page](../testing/audit/README.md) lists what the independent audit does not reach.
+- By reading, two things may escape [the guards of loads](bugs/k-load-twice.md): a changed default of a struct's field, and an overdue timer in a line that was exported before a move. Neither has been tried.
+- No independent tester has tried an agent's leaving a timeline (`has_left`), partial moments in an object store, or the cut on which a restore falls back when `level` fails.
 - No container engine has run the manifests for Kubernetes. No real provider of sign-in or object store has been reached, only mocks ([real-providers.md](real-providers.md), [object-store.md](object-store.md)).
 
 ## Limits of the design

@@ -17,7 +17,7 @@ Once no moment has been stored for the length of a gap, the agent stores [a part
 
 ## What is left
 
-Only the newest partial moment is kept, so `--at` finds none within an outage that has not ended. A timeline that begins during the outage has no snapshots, and so no partial moment, until every shard has had a writer.
+Only the newest partial moment is kept, so `--at` finds none within an outage that has not ended. A timeline that begins during the outage [rests on the earlier ones](cairn-3-power-cut-ends-partial-moments.md).
 
 ## Test
 

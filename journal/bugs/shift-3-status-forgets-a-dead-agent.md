@@ -27,4 +27,4 @@ Agents on two machines that write to local folders with one path count as one. T
 
 ## Cost
 
-The status shows a folder by its absolute path. With several locations, each agent takes 24 a day of the 4,096 commands that the directory keeps. With one it takes none, and reads the commands again whenever the map has changed, once a second at most.
+The status shows a folder by its absolute path. With several locations, each agent takes [two](cairn-4-notes-displace-commands.md) of the 4,096 commands that the directory keeps. With one it takes none, and reads the commands again whenever the map has changed, once a second at most.

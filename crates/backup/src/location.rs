@@ -185,7 +185,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// One whose last segment is damaged may have had moments, so no reader passes over it.
-    fn may_have_moments(&self) -> bool {
+    pub fn may_have_moments(&self) -> bool {
         let is_damaged = |last| self.backup.segment(last).is_err();
         !self.backup.has_expired() && (self.newest().is_some() || self.backup.last.is_some_and(is_damaged))
     }
@@ -318,10 +318,15 @@ impl<'a> Location<'a> {
     fn rebuild(&self, target: Target) -> Result<Restored> {
         let (chain, mut found) = (self.readable(), Vec::new());
         if let Target::Latest | Target::Mended = target {
-            let partial = chain[0].backup.restore_partial(target == Target::Mended);
-            if let Some(restored) = partial.or_else(|error| advise(error, &chain, 0))? {
-                return Ok(restored);
-            }
+            let newest = || {
+                let mut restored = chain[0].backup.restore(target)?;
+                restored.warnings.extend(self.unstored_timeline());
+                Ok(restored)
+            };
+            let partial = self.restore_partial(target == Target::Mended);
+            return partial
+                .and_then(|it| it.map_or_else(newest, Ok))
+                .or_else(|error| advise(error, &chain, 0));
         }
         for (index, Timeline { backup, .. }) in chain.iter().enumerate() {
             found.extend(match target {
@@ -340,7 +345,7 @@ impl<'a> Location<'a> {
                     }
                     before.map(|_| (Duration::ZERO, index))
                 }
-                Target::Latest | Target::Mended => Some((Duration::ZERO, index)),
+                Target::Latest | Target::Mended => None,
             });
         }
         let index = found.into_iter().min().map_or(chain.len() - 1, |(_, index)| index);
@@ -354,7 +359,7 @@ impl<'a> Location<'a> {
         for (index, timeline) in chain.iter().enumerate().rev() {
             timeline.backup.verify(&mut verified).or_else(|error| advise(error, &chain, index))?;
         }
-        chain[0].backup.verify_partial(&mut verified).or_else(|error| advise(error, &chain, 0))?;
+        self.verify_partial(&mut verified).or_else(|error| advise(error, &chain, 0))?;
         Ok(verified)
     }
 

@@ -52,6 +52,19 @@ impl Backup<'_> {
         self.read(&name)?.map_err(|defect| flaw(&name, defect, Culprit::Segment(number)))
     }
 
+    /// How many numbers its segments have taken.
+    pub(crate) fn segment_count(&self) -> u64 {
+        self.last.map_or(0, |last| last + 1)
+    }
+
+    /// The segments of the timelines in `sequel` are numbered on from its own.
+    fn segment_with(&self, sequel: &[&Self], number: u64) -> Attempt<Segment> {
+        match sequel.split_first().zip(number.checked_sub(self.segment_count())) {
+            Some(((next, rest), number)) => next.segment_with(rest, number),
+            None => self.segment(number),
+        }
+    }
+
     /// The game that a point's cut is to be restored with.
     pub(crate) fn game_for(&self, point: &Point, shards: &[Shard]) -> Attempt<(u64, Game)> {
         let used = shards.iter().map(Shard::game_version).max().unwrap_or(0);
@@ -73,11 +86,12 @@ impl Backup<'_> {
     }
 
     /// Loads a base, and gives `visit` each segment from the base's first through `last`, with its batches queued.
+    /// `sequel` is the timelines that have taken up its logs, in order, if `last` is in one of those.
     pub(crate) fn replay(
         &self,
         grid: Grid,
         base: &Base,
-        last: u64,
+        (sequel, last): (&[&Self], u64),
         mut visit: impl FnMut(&mut Replay, Option<(Point, Landmark)>) -> Attempt<()>,
     ) -> Attempt<Replay> {
         let threads = self.store.parallelism();
@@ -101,7 +115,8 @@ impl Backup<'_> {
         };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         for numbers in numbers.chunks(threads) {
-            for (number, segment) in numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment(*it)))
+            for (number, segment) in
+                numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment_with(sequel, *it)))
             {
                 let Segment { point, logs, catalog, limits, .. } = segment?;
                 (replay.segment, replay.limits) = (*number, limits);
@@ -163,8 +178,10 @@ impl Replay {
             let batch = batch.ok().filter(|it| it.count > 0 && it.first.0 < u64::MAX / 2);
             let malformed = || self.inconsistent(self.segment, format!("shard {shard}'s log cannot be read"));
             let batch = batch.ok_or_else(malformed)?;
-            // The log of a base's first segments begins before its snapshots.
-            if batch.last() > self.shards[index].position() {
+            // The log of a base's first segments begins before its snapshots. In a timeline without a base, each agent
+            // takes it up anew.
+            let end = self.queues[index].back().map_or(self.shards[index].position(), |(_, it)| it.last());
+            if batch.last() > end {
                 self.queues[index].push_back((self.segment, batch));
             }
         }

@@ -211,13 +211,14 @@ impl Backup<'_> {
     pub(crate) fn rebuild(&self, landmark: &Landmark) -> Attempt<Restored> {
         let mut segment = self.segment(landmark.segment)?;
         let point = segment.point.take().ok_or_else(|| no_point(landmark.segment))?;
-        Ok(self.rebuild_point((landmark.segment, segment), &point, point.surveyed_in, &[])?.0)
+        Ok(self.rebuild_point(&[], (landmark.segment, segment), &point, point.surveyed_in, &[])?.0)
     }
 
     /// Rebuilds the world at a point from the segments up to this one, and says whether its cut was consistent.
-    /// What earlier segments than `recent_from` have read is taken to be in the cut.
+    /// What earlier segments than `recent_from` have read is taken to be in the cut. For `sequel`, see [`Self::replay`].
     pub(crate) fn rebuild_point(
         &self,
+        sequel: &[&Self],
         (number, segment): (u64, Segment),
         point: &Point,
         recent_from: u64,
@@ -226,7 +227,7 @@ impl Backup<'_> {
         let (world, mut failure) = (segment.catalog.world, None);
         for base in point.bases.iter().filter(|base| base.first_segment >= self.first) {
             let settle = || {
-                let mut replay = self.replay(world.grid, base, number, |replay, _| {
+                let mut replay = self.replay(world.grid, base, (sequel, number), |replay, _| {
                     (replay.recent_from, replay.stopped) = (recent_from, stopped.to_vec());
                     replay.advance(point)
                 })?;
@@ -244,7 +245,8 @@ impl Backup<'_> {
             match replayed {
                 Ok((mut replay, is_consistent)) => {
                     zonedb_shard::send_again(&mut replay.shards, replay.taken_by_stopped);
-                    let (game_version, game) = self.game_for(point, &replay.shards)?;
+                    let (game_version, game) =
+                        sequel.last().unwrap_or(&self).game_for(point, &replay.shards)?;
                     let mut warnings = match failure {
                         Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],
                         _ => Vec::new(),
@@ -253,7 +255,7 @@ impl Backup<'_> {
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
-                    let mended = zonedb_shard::reconcile(&mut shards);
+                    let mended = zonedb_shard::reconcile_with_stopped(&mut shards, stopped);
                     let is_consistent = is_consistent && mended.is_empty();
                     warnings.extend(mended);
                     return Ok((

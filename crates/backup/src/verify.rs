@@ -1,6 +1,5 @@
 //! Proving that every point in a backup can be restored, by restoring them all in one pass for each base.
 
-use crate::partial::{Partial, name_shards};
 use crate::replay::{Attempt, Culprit, Failure};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::Gap;
@@ -19,7 +18,7 @@ pub struct Verified {
     pub rows: usize,
     /// What was wrong with the world itself at some moments. A restore of one of those mends it.
     pub warnings: Vec<String>,
-    /// A sentence on the play that is stored beyond the newest moment, if some shard has had no writer since.
+    /// A sentence on the play beyond the newest moment, if some shard has had no writer since or the world has restarted.
     pub partial: Option<String>,
     /// That of the last moment.
     reach: std::time::Duration,
@@ -82,25 +81,6 @@ impl Backup<'_> {
         Ok(())
     }
 
-    /// Restores the partial point, if that is the newest.
-    pub(crate) fn verify_partial(&self, verified: &mut Verified) -> Result<()> {
-        let describe = |Partial { restored, stopped, is_mended }| {
-            let (time, flag) = (show_time(restored.time), if is_mended { " with --mend" } else { "" });
-            format!(
-                "No writer of {} was found since. The other shards can be restored to {time}{flag}.",
-                name_shards(&stopped)
-            )
-        };
-        verified.partial = match self.rebuild_partial() {
-            Ok(partial) => partial.map(describe),
-            Err(Failure::Flaw(why, _)) => {
-                return Err(Error::Refused { why, newest: self.newest_moment()?, earlier: None });
-            }
-            Err(Failure::Error(error)) => return Err(error),
-        };
-        Ok(())
-    }
-
     /// Restores every point whose newest base is that of `last`. Returns them, and the number of rows at `last`.
     fn verify_base(&self, last: &Landmark, warnings: &mut Vec<String>) -> Attempt<(Moments, usize)> {
         let flaw = |why: String| Failure::Flaw(why, Culprit::Segment(last.segment));
@@ -108,20 +88,21 @@ impl Backup<'_> {
         let base = segment.point.as_ref().and_then(|point| point.bases.first());
         let base = base.ok_or_else(|| flaw("a restore point is missing".into()))?;
         let (mut moments, mut games, mut broken_at) = (Moments::new(), Vec::new(), None);
-        let mut replay = self.replay(segment.catalog.world.grid, base, last.segment, |replay, found| {
-            let found = found.filter(|(point, _)| point.bases.first() == Some(base));
-            let Some((point, landmark)) = found else { return Ok(()) };
-            if !replay.settle(&point)? {
-                broken_at.get_or_insert(point.time);
-            }
-            let needed = (point.games, replay.shards.iter().map(Shard::game_version).max());
-            if !games.contains(&needed) {
-                self.game_for(&point, &replay.shards)?;
-                games.push(needed);
-            }
-            moments.push((point.time, landmark.reach));
-            Ok(())
-        })?;
+        let mut replay =
+            self.replay(segment.catalog.world.grid, base, (&[], last.segment), |replay, found| {
+                let found = found.filter(|(point, _)| point.bases.first() == Some(base));
+                let Some((point, landmark)) = found else { return Ok(()) };
+                if !replay.settle(&point)? {
+                    broken_at.get_or_insert(point.time);
+                }
+                let needed = (point.games, replay.shards.iter().map(Shard::game_version).max());
+                if !games.contains(&needed) {
+                    self.game_for(&point, &replay.shards)?;
+                    games.push(needed);
+                }
+                moments.push((point.time, landmark.reach));
+                Ok(())
+            })?;
         warnings.extend(broken_at.map(|time| format!("at {} the shards disagreed", show_time(time))));
         let mended = zonedb_shard::reconcile(&mut replay.shards);
         warnings.extend(mended.iter().map(|what| format!("at {}, {what}", show_time(last.time))));

@@ -83,6 +83,7 @@ impl Directory {
             if let Edit::Command(command) = edit
                 && self.commands.iter().all(|known| known.id != command.id)
             {
+                self.commands.retain(|earlier| !command.supersedes(earlier));
                 self.commands.push(command.clone());
             }
         }

@@ -38,6 +38,12 @@ impl Command {
     /// The name of the command by which a load says that its rows come from a world that awaited that word.
     pub const ISSUERS_AWAITED: &str = "issuers-awaited";
 
+    /// Whether the directory forgets `earlier` when it records this. An agent's notes would otherwise displace all else.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        let subject = |command| AgentNote::of(command).map(|note| (note.location, note.is_beside_another));
+        subject(self).is_some_and(|own| subject(earlier) == Some(own))
+    }
+
     /// The cluster from which a world with these commands was restored, if they say. A restore's details begin with it.
     pub fn restored_from(commands: &[Self]) -> Option<HistoryId> {
         let details = commands.iter().find(|it| it.name == "restore")?.details.strip_prefix("cluster ")?;

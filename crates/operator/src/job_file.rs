@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 #[derive(Clone)]
 pub struct JobFile {
     hash: Arc<Mutex<Context>>,
+    decisions: Arc<Mutex<Vec<u8>>>,
     /// The migrations without which the operator says that its rows fit the running game.
     pub(crate) ignored_migrations: Vec<String>,
 }
@@ -17,7 +18,7 @@ impl JobFile {
     pub fn new(dialect: &str, ignored_migrations: Vec<String>) -> Self {
         let mut hash = Context::new(&SHA256);
         hash.update(format!("{dialect}\0").as_bytes());
-        Self { hash: Arc::new(Mutex::new(hash)), ignored_migrations }
+        Self { hash: Arc::new(Mutex::new(hash)), decisions: Arc::default(), ignored_migrations }
     }
 
     /// The rows must be read through this.
@@ -27,19 +28,30 @@ impl JobFile {
 
     /// Notes what the game has decided about its cells, once all is read. With other decisions, it counts as another file.
     pub fn note_reading(&self, decisions: &[u8]) {
-        self.hash().update(decisions);
+        lock(&self.decisions).extend(decisions);
     }
 
     /// The hash of the dialect and all that has been read.
-    pub(crate) fn hash(&self) -> MutexGuard<'_, Context> {
-        self.hash.lock().expect("no holder of this lock panics")
+    pub(crate) fn hash_of_text(&self) -> MutexGuard<'_, Context> {
+        lock(&self.hash)
     }
+
+    /// The same with the decisions. Those name columns by their ids, so it does not outlast a move.
+    pub(crate) fn hash(&self) -> Context {
+        let mut hash = self.hash_of_text().clone();
+        hash.update(&lock(&self.decisions));
+        hash
+    }
+}
+
+fn lock<T>(value: &Mutex<T>) -> MutexGuard<'_, T> {
+    value.lock().expect("no holder of this lock panics")
 }
 
 struct Hashing<R>(JobFile, R);
 
 impl<R: Read> Read for Hashing<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.1.read(buffer).inspect(|count| self.0.hash().update(&buffer[..*count]))
+        self.1.read(buffer).inspect(|count| self.0.hash_of_text().update(&buffer[..*count]))
     }
 }

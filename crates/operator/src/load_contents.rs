@@ -15,6 +15,8 @@ use zonedb_model::{ColumnId, NewRow, TableId, Value, codec};
 pub(crate) struct Contents {
     /// The sum of the hashes of the rows that have no keys, so their order does not matter.
     keyless: Option<u64>,
+    /// The names of the load's tables.
+    tables: BTreeSet<String>,
     /// For each table of the load: the columns that have a default which no row has had so far, each with that default.
     unused_defaults: BTreeMap<TableId, Vec<(Field, Value)>>,
     /// The other columns that have one, each with its name and the hash of that default.
@@ -23,6 +25,12 @@ pub(crate) struct Contents {
 
 fn hash(bytes: &[u8]) -> u64 {
     first_word(&digest(&SHA256, bytes))
+}
+
+/// A move keeps the names of tables and columns, but not their ids.
+fn hash_by_names(table: &Table, row: &NewRow) -> u64 {
+    let cells = table.columns.iter().filter_map(|column| Some((&column.name, row.cells.get(column.id)?)));
+    hash(&codec::encode(&(&table.name, BTreeMap::from_iter(cells))))
 }
 
 /// The columns that a new row may leave out, each with what it is then given.
@@ -37,11 +45,14 @@ fn defaults_of(schema: &Schema, table: &Table) -> Vec<(Field, Value)> {
 
 impl Contents {
     pub fn add(&mut self, schema: &Schema, row: &NewRow) {
-        if row.key.is_none() {
-            self.keyless = Some(self.keyless.unwrap_or(0).wrapping_add(hash(&codec::encode(row))));
-        }
         let Some(table) = schema.table(row.table) else { return };
-        let unused = self.unused_defaults.entry(table.id).or_insert_with(|| defaults_of(schema, table));
+        if row.key.is_none() {
+            self.keyless = Some(self.keyless.unwrap_or(0).wrapping_add(hash_by_names(table, row)));
+        }
+        let unused = self.unused_defaults.entry(table.id).or_insert_with(|| {
+            self.tables.insert(table.name.clone());
+            defaults_of(schema, table)
+        });
         for (column, default) in
             unused.extract_if(.., |(column, default)| column.read(&row.cells) == *default)
         {
@@ -54,10 +65,9 @@ impl Contents {
     /// their encoding. They have the form of a former job's, so that a move carries them along.
     pub fn records(&self, file: Option<&JobFile>) -> Vec<HeldJob> {
         let Some(rows) = self.keyless else { return Vec::new() };
-        let tables = BTreeSet::from_iter(self.unused_defaults.keys());
         let of_file = file.map(|file| {
-            let mut hash = file.hash().clone();
-            hash.update(&codec::encode(&tables));
+            let mut hash = file.hash_of_text().clone();
+            hash.update(&codec::encode(&self.tables));
             first_word(&hash.finish())
         });
         let record = |hash| record_of_former_job(record_id("", format!("rows {hash}")));

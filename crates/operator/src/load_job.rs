@@ -393,7 +393,7 @@ impl Spool {
 
     /// See [`CheckedLoad::file`]. The same file with the same cuts and tables has the same rows in each part.
     fn records_of(&self, name: &str, file: &JobFile, map: &Map) -> [HeldJob; 2] {
-        let mut hash = file.hash().clone();
+        let mut hash = file.hash();
         hash.update(&codec::encode(&(&self.cuts, &self.tables)));
         let past = self.tables.iter().flat_map(|table| map.game.schema.exported_past(*table));
         let past = Vec::from_iter(past.filter(|it| !file.ignored_migrations.contains(it)));

@@ -47,7 +47,7 @@ pub use restore::holdings::{
     turns_at_cut,
 };
 pub use restore::in_transit::send_again;
-pub use restore::reconcile::{disagreements, reconcile};
+pub use restore::reconcile::{disagreements, reconcile, reconcile_with_stopped};
 pub use shard::Shard;
 pub use state::image::{Image, Rows};
 pub use state::shared_tables::SharedTables;

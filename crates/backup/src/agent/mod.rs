@@ -646,7 +646,8 @@ impl Agent {
         for ((source, stored), finding) in shards {
             if !finding.is_confirmed {
                 // Other shards may have seen what these replicas have committed, and a partial point then needs it.
-                let known = stored.map(|tip| tip.position.max(source.committed.position));
+                let known =
+                    stored.or(source.earlier_tip).map(|tip| tip.position.max(source.committed.position));
                 if known.is_some_and(|known| known < finding.committed.position) {
                     (source.holders, source.committed) = (finding.holders, finding.committed);
                     source.is_in_doubt = true;
@@ -682,7 +683,8 @@ impl Agent {
         game_version: u64,
     ) {
         let (now, tip) = (self.now, |it: &Limit| Tip::new(it.position, it.stamp));
-        for mut moment in self.doubtful.drain(..) {
+        // A moment without a base can only be a partial one.
+        for mut moment in self.doubtful.drain(..).filter(|it| !it.bases.is_empty()) {
             let is_same_world = (moment.ends.len(), moment.game_version) == (limits.len(), game_version);
             let resolve = |&index: &usize| {
                 let takeover = takeovers.get(index).filter(|_| is_same_world)?;
@@ -734,7 +736,9 @@ impl Agent {
             self.next_survey = self.next_survey.max(ended);
             let later_game_version = survey.greatest(|it| it.game_version);
             self.doubtful.push_back(Confirmed { time, ended, limits, later_game_version, ..first });
-        } else if self.has_room() && !survey.bases.is_empty() {
+        } else if self.has_room()
+            && (!survey.bases.is_empty() || !doubts.is_empty() && self.can_do_without_base())
+        {
             // If no node has answered, the moment is kept only if the game turns out to be the one that the agent knows.
             let heard = survey.answers.values().filter_map(|it| it.timeline.and(Some(it.game_version))).max();
             let (segment, game_version) = (survey.segment, heard.unwrap_or(self.map.game_version));

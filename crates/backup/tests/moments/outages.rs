@@ -3,7 +3,7 @@
 use super::*;
 use zonedb_format::backup::Survey;
 use zonedb_format::backup::objects::Limit;
-use zonedb_model::NodeId;
+use zonedb_model::{ColumnId, NodeId, Point, Value};
 
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
 /// seconds is restored with that row, and whether a gap is reported.
@@ -154,6 +154,68 @@ fn what_other_zones_have_seen_of_a_stopped_one_is_restored_or_is_mended_on_reque
         assert_eq!((keys(&restored), restored.warnings), (rows.to_vec(), vec![]));
         assert!(restored.shards.iter().all(|shard| shard.image().rows().count() == 2));
     }
+}
+
+/// Bug cairn-1. The row leaves its home in a transaction that the backup lacks, or comes from there, and is moved on.
+#[test]
+fn mending_drops_a_stopped_zones_copy_of_a_row_that_has_left_it() {
+    for (home, is_on_its_way_back) in [(1, false), (0, false), (1, true)] {
+        let (mut rig, row) = (Rig::new(), key_at(home, 0));
+        rig.plant(row, 1);
+        rig.carry(0, 1);
+        rig.run(3);
+        stop_zone(&mut rig);
+        rig.push(1, row, 5);
+        rig.carry(1, 0);
+        let x = if is_on_its_way_back { 1007 } else { 7 };
+        rig.push(0, row, x);
+        rig.run(8);
+        let restored = rig.restore(Target::Mended).unwrap();
+        let places = zonedb_shard::rows_at_cut(&restored.shards).map(|row| row.cells.get(ColumnId(0)));
+        assert_eq!(Vec::from_iter(places), [Some(Value::Point(Point { x, y: 0 }))]);
+    }
+}
+
+/// Bug cairn-3. The zone has no writer from a restart of the world on, and its last replica knows of no commit.
+#[test]
+fn a_restore_has_the_other_zones_play_in_timelines_that_begin_during_an_outage() {
+    let (mut rig, mut rows) = (Rig::new(), vec![key_at(1, 0)]);
+    rig.plant(rows[0], 1);
+    rig.run(3);
+    (rig.without_writer, rig.known_commit) = (Some(ShardId(1)), Some(Limit::default()));
+    for n in 0..4 {
+        match n {
+            1 => rig.restart(1),
+            _ => _ = rig.start_world(5),
+        }
+        if n == 3 {
+            rig.publish();
+        }
+        rows.push(key_at(0, n));
+        rig.plant(key_at(0, n), n as u16 % 2);
+        rig.run(8);
+        rows.sort();
+        let restored = rig.restore(Target::Latest).unwrap();
+        assert_eq!((keys(&restored), restored.game_version), (rows.clone(), rig.map.game_version));
+        assert!(matches!(&restored.warnings[..], [only] if only.contains("no writer of shard 1")));
+        assert!(rig.verify().unwrap().partial.unwrap().contains(&show_time(restored.time)));
+    }
+    heal_zone(&mut rig);
+    assert_eq!((check(&rig).warnings, rig.verify().unwrap().partial), (vec![], None));
+}
+
+/// Bug cairn-3. The other zone's log has been trimmed, so the new timeline cannot go on from the earlier one.
+#[test]
+fn a_restore_says_that_it_lacks_a_timeline_without_moments() {
+    let mut rig = Rig::new();
+    stop_zone(&mut rig);
+    rig.plant(key_at(0, 0), 0);
+    rig.trimmed = rig.shards[0].0.position();
+    let timeline = rig.start_world(5);
+    rig.run(8);
+    let (warnings, name) = (rig.restore(Target::Latest).unwrap().warnings, format!("timeline {timeline}"));
+    assert!(matches!(&warnings[..], [only] if only.contains(&name)));
+    assert!(rig.verify().unwrap().partial.unwrap().contains(&name));
 }
 
 /// The nodes begin a new timeline without one, which runs on with this answer, and which the agent still reaches.

@@ -29,12 +29,15 @@ pub const SECOND: Duration = Duration::from_secs(1);
 const NODE: NodeId = NodeId(1);
 const STEP: Duration = Duration::from_millis(10);
 
-/// Its one call sends a message to the row that its argument names, which then plants a tree.
+/// Its one call sends a message to the row that its argument names, which then plants a tree. With a point, it moves that row.
 struct Sowing;
 
 impl Logic for Sowing {
     fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
         match (entry, args.get(ColumnId(0))) {
+            (Entry::Call(_), Some(Value::Row(row))) if let Some(to) = args.get(ColumnId(1)) => {
+                host.update(row, &Cells::numbered([to]))?
+            }
             (Entry::Call(_), Some(Value::Row(to))) => host.send(to, "sprout", Cells::default())?,
             _ => _ = host.insert(TableId(0), None, host.get(host.row()).unwrap())?,
         }
@@ -261,11 +264,21 @@ impl Rig {
 
     /// Has one row, which is in its home, send a message to another.
     pub fn sow(&mut self, from: Key, to: Key) {
+        self.call(from, Cells::numbered([Value::Row(RowId::new(TableId(0), to))]));
+    }
+
+    /// Has another key of that zone move a row, which so has no call of its own.
+    pub fn push(&mut self, zone: u16, row: Key, x: i32) {
+        let args = [Value::Row(RowId::new(TableId(0), row)), Value::Point(Point { x, y: 0 })];
+        self.call(key_at(zone, 99), Cells::numbered(args));
+    }
+
+    fn call(&mut self, from: Key, args: Cells) {
         let call = Call {
             id: CallId { caller: from, session: SessionId(1), number: self.wall.0 },
             row: RowId::new(TableId(0), from),
             name: "sow".into(),
-            args: Cells::numbered([Value::Row(RowId::new(TableId(0), to))]),
+            args,
             after: None,
             arrival: None,
             settled_below: 0,

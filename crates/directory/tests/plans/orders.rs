@@ -226,6 +226,21 @@ fn a_snapshot_keeps_the_commands_and_the_latest_starts_and_may_end_in_retired_ma
     assert!(old.starts().is_empty() && !old.commands().is_empty() && old.commands() == directory.commands());
 }
 
+/// Bug cairn-4.
+#[test]
+fn the_hourly_notes_of_backup_agents_do_not_displace_other_commands() {
+    use zonedb_format::command::{AgentNote, Command};
+    let mut stage = Stage::new(1, 1, 3);
+    stage.order(DirectoryOrder::Record(Command::new(1, "restore", "cluster 7")));
+    let note = |id: u64| {
+        let (location, heard_within) = (["a", "b"][id as usize % 2], Default::default());
+        Command { id, ..AgentNote { location, heard_within, is_beside_another: id != 2 }.command() }
+    };
+    let last = Command::KEPT as u64 + 2;
+    (2..=last).for_each(|id| _ = stage.order(DirectoryOrder::Record(note(id))));
+    assert_eq!(Vec::from_iter(stage.directory.commands().iter().map(|it| it.id)), [1, 2, last - 1, last]);
+}
+
 /// Bug apps-3.
 #[test]
 fn a_world_of_release_0_4_awaits_a_word_on_its_issuers_once_unless_that_release_has_founded_it() {

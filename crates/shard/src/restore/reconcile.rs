@@ -24,6 +24,8 @@ const STRAYS_A_STEP: usize = 16;
 /// Where a key's row metadata is. Of two copies the greater is kept.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Whereabouts {
+    /// It decides first if the world is one history, of which some shards' ends are missing.
+    progress: Option<Progress>,
     /// The row metadata is with a row that has not been deleted.
     is_living: bool,
     /// The last call on the row or its owner. The world may have gone on with either copy for weeks.
@@ -34,6 +36,15 @@ struct Whereabouts {
     shard: ShardId,
     /// Set if they are in an envelope that the shard has sent, and that has not been taken.
     envelope: Option<(ShardId, Seq)>,
+}
+
+/// How far a copy has come. What a stopped shard says of it, as its holder or its home, may be stale.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    /// It is in a stopped shard or under way after so many hops, and may have gone on from there.
+    Hops(u64),
+    /// A shard that has not stopped still holds it.
+    Held,
 }
 
 /// What is wrong with these shards as a world, in sentences. They must be all its shards, in order.
@@ -59,6 +70,11 @@ pub fn disagreements(shards: &[Shard]) -> Vec<String> {
 
 /// Removes the [`disagreements`], and returns them. A consistent cut is left as it is.
 pub fn reconcile(shards: &mut [Shard]) -> Vec<String> {
+    reconcile_with_stopped(shards, &[])
+}
+
+/// The same for a cut in which the `stopped` shards lack their last transactions, and have not run on without them.
+pub fn reconcile_with_stopped(shards: &mut [Shard], stopped: &[ShardId]) -> Vec<String> {
     let found = disagreements(shards);
     if !found.is_empty() {
         shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.lost_history = None);
@@ -75,7 +91,7 @@ pub fn reconcile(shards: &mut [Shard]) -> Vec<String> {
                 system_state.shared_version = shared;
             }
         }
-        let latest = drop_earlier_copies(shards);
+        let latest = drop_earlier_copies(shards, stopped);
         point_to(shards, &latest);
         recount_withheld(shards);
         // A row transfer or the news of its landing may have been lost, and nothing must wait for that.
@@ -114,7 +130,7 @@ fn astray(shards: &[Shard]) -> Option<String> {
         .flat_map(|state| state.system_state.pointers.keys().copied().filter(|id| state.is_home_of(*id)));
     // A doubled row has several copies, and counts once.
     let (mut leading_nowhere, mut unknown) = (FastSet::from_iter(pointers), FastSet::default());
-    for (id, at) in copies(shards) {
+    for (id, at) in copies(shards, &[]) {
         let home = home_of(shards, id, at.shard);
         leading_nowhere.remove(&id);
         if !home.system_state.pointers.contains_key(&id) && (at.shard != home.id || at.envelope.is_some()) {
@@ -157,7 +173,7 @@ fn row_metadata_in(envelope: &Envelope) -> Vec<&RowMetadata> {
 }
 
 /// Every copy of every key's row metadata that is with a row or under way.
-fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
+fn copies(shards: &[Shard], stopped: &[ShardId]) -> impl Iterator<Item = (RowId, Whereabouts)> {
     // Calls before this time say nothing, because some shard may have forgotten a later one.
     let forgotten = shards.iter().map(|it| it.state().system_state.forgotten).max().unwrap_or_default();
     let copy =
@@ -166,7 +182,10 @@ fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
             let leads_to = home.system_state.pointers.get(&id).map_or(home.id, |pointer| pointer.to);
             let is_known_at_home = leads_to == shard && envelope.is_none();
             let called = called.unwrap_or_default().max(forgotten);
-            (id, Whereabouts { is_living, called, is_known_at_home, hops, shard, envelope })
+            let is_held = envelope.is_none() && !stopped.contains(&shard);
+            let progress = if is_held { Progress::Held } else { Progress::Hops(hops) };
+            let progress = (!stopped.is_empty()).then_some(progress);
+            (id, Whereabouts { progress, is_living, called, is_known_at_home, hops, shard, envelope })
         };
     let held = shards.iter().map(Shard::state).flat_map(
         move |state @ State { id: shard, rows, system_state, .. }| {
@@ -197,9 +216,9 @@ fn copies(shards: &[Shard]) -> impl Iterator<Item = (RowId, Whereabouts)> {
 }
 
 /// Returns where the copies that remain are.
-fn drop_earlier_copies(shards: &mut [Shard]) -> FastMap<RowId, Whereabouts> {
+fn drop_earlier_copies(shards: &mut [Shard], stopped: &[ShardId]) -> FastMap<RowId, Whereabouts> {
     let (mut latest, mut earlier) = (FastMap::default(), Vec::new());
-    for (id, at) in copies(shards) {
+    for (id, at) in copies(shards, stopped) {
         let other = *latest.entry(id).or_insert(at);
         if other != at {
             latest.insert(id, at.max(other));

@@ -34,10 +34,14 @@ async fn rows_without_keys_are_made_again_only_under_a_name_that_the_operator_gi
     assert_eq!(rows(&old, "rock").await.len(), 6);
 
     exported(&old, "rock.jsonl").await;
+    // Bug cairn-2: the new world gives the table and its columns other ids.
+    let later = format!("export const ant = table({{ id: t.key() }}); {later}");
     stdout(publish(&new, &later, &["--for-load"]).await);
     stdout(new.cli(&["load", old.folder().join("out/rock.jsonl").to_str().unwrap()]).await);
     stdout(publish(&new, &later, &[]).await);
     refuses(&new, [1, 2]).await;
+    stdout(publish(&new, &later.replace("(1)", "(2)"), &[]).await);
+    refuses(&new, [3, 1]).await;
 }
 
 /// Bug k-load-twice. The line is exported in a pause, and its timer fires after that.
