@@ -21,4 +21,4 @@ The comparison with the column of the same name stays, since it is how a game sh
 
 ## Test
 
-`no_row_that_a_client_controls_or_names_gives_a_hidden_column_away` in `crates/script/tests/logic/declarations.rs`. The finder's game is now refused. `no_call_lets_a_client_try_values_in_its_own_column_of_the_same_name` beside it is expected to fail.
+`no_row_that_a_client_controls_or_names_gives_a_hidden_column_away` in `crates/script/tests/logic/declarations.rs`. It was seen to fail without the fix. The finder's game is now refused. `no_call_lets_a_client_try_values_in_its_own_column_of_the_same_name` beside it is expected to fail.

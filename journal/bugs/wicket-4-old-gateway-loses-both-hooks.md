@@ -17,4 +17,4 @@ The retry of `onConnect` is undone, and [k-hook-throws](k-hook-throws-connect-ho
 
 ## Test
 
-`a_connect_hook_that_throws_for_a_newcomer_never_runs_late_and_is_followed_by_the_disconnect_hook` in `crates/shard/tests/shard/throwing.rs`, whose short visit makes no recheck. The finder's script failed before, and holds unchanged.
+`a_connect_hook_that_throws_for_a_newcomer_never_runs_late_and_is_followed_by_the_disconnect_hook` in `crates/shard/tests/shard/throwing.rs`, whose short visit makes no recheck. It was seen to fail without the fix. The finder's script failed before, and holds unchanged.
