@@ -49,7 +49,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 
 | Part | The current design | Superseded |
 |---|---|---|
-| Connections and failover | [One connection for a player](edges.md), [a busy gateway is not a dead one](busy-is-not-dead.md), [long frames](long-frames.md), [subscriptions behind a full edge](full-edges.md), [slow edges](slow-edges.md) | |
+| Connections and failover | [One connection for a player](edges.md), [a busy gateway is not a dead one](busy-is-not-dead.md), [long frames](long-frames.md), [subscriptions behind a full edge](full-edges.md), [slow edges](slow-edges.md), [the pace of full edges](edges-pace.md) | |
 | Storms | [Long backlogs](long-backlogs.md) | [Cheap arrivals](cheap-arrivals.md) (its catching up in the sweep), [Storms and rebalancing](edge-storms.md) (its pauses) |
 | Sockets and their cost | [Sockets](client-sockets.md), [from accept to WebSocket](listener.md), [the cost of TLS](tls-cost.md), [the cost of a call, a second time](call-path-again.md), [the cost of a call](call-path.md) | |
 

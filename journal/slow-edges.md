@@ -67,6 +67,6 @@ In the trial with `--rebalance-to`, the slow edge moved 550 of its 1,461 clients
 
 ## What stands in the way
 
-- Clients move only with `--rebalance-to`, and only where each edge has its own URL. Behind one balancer they would come straight back.
+- Clients move only with `--rebalance-to`. [Behind one balancer](bugs/edges-3000-slow-edge-keeps-its-clients.md), it must pick edges in turn or at random.
 - Where the bench's bots run beside their edge, it gives no `--rebalance-to`. A move would leave a bot on the same slow host, and put its frames through the machines' tunnels. So no run of 400,000 players has had such moves.
 - A profile of the slow edge, while it joined frames, had 72% in the kernel, and no function of ours over 2%. [The write itself cannot be made cheaper](gateway-cache.md).

@@ -42,7 +42,14 @@ So each machine times one fixed sort a second. The thresholds of the causes are 
 
 The histogram of "oldest change to frame" had a mean of 120 ms in that run, which is more than the whole mean view of 105 ms. It times a frame's oldest change, and not its average one.
 
-The cost of marks to the servers has not been measured by itself.
+Marks took about a tenth of a gateway's profile where every bot made 20 calls a second, so N now grows with that rate. Otherwise their cost has not been measured by itself.
+
+## The bots' own delays
+
+Observers' sockets have `SO_TIMESTAMPNS`, so each of their frames has its wait from the kernel to its being applied. Each call has its lateness. The report gives every view without those two, beside the measured one.
+TCP keeps only the stamp of a read's last bytes. An earlier frame is dated no later than the poll that announced it, so the correction errs low, and the report counts such frames.
+
+With bots that were denied their cores for a third of the time, it took the p50 from 135 to 121 ms, and the p99 from 264 to 251. On a quiet machine it took off at most 2 ms. Its tests were not run without it, since they read its figures.
 
 ## Wrong guesses
 
