@@ -28,6 +28,7 @@ mod mark;
 mod medium;
 mod originals;
 mod purger;
+mod queue;
 mod relabel;
 mod repair;
 mod rewrite;
@@ -99,7 +100,7 @@ enum Chore {
 }
 
 pub struct Disk {
-    writes: mpsc::Sender<Write>,
+    writes: queue::Sender<Write>,
     chores: mpsc::Sender<Chore>,
     reports: UnboundedReceiver<Report>,
     shared: Shared,
@@ -142,7 +143,7 @@ impl Disk {
     }
 
     fn start(log: Log, checkpoints: Checkpoints, medium: &Medium) -> Result<Self> {
-        let (writes, write_queue) = mpsc::channel();
+        let (writes, write_queue) = queue::channel();
         let (chores, chore_queue) = mpsc::channel();
         let (reporter, reports) = unbounded_channel();
         let shared = Shared {
@@ -164,7 +165,7 @@ impl Disk {
     /// Replaces a damaged log, and any lost checkpoint, while the core runs on. `memory` must hold just what the writes so
     /// far have stored. It returns at once. Later writes wait for the new log, so none is reported as synced to the old.
     pub fn repair(&mut self, folder: &Path, memory: Memory) {
-        let ((writes, write_queue), (chores, chore_queue)) = (mpsc::channel(), mpsc::channel());
+        let ((writes, write_queue), (chores, chore_queue)) = (queue::channel(), mpsc::channel());
         // The old threads end when they have emptied the old queues, and close the old log as they do.
         (self.writes, self.chores) = (writes, chores);
         let (old_threads, folder) = (std::mem::take(&mut self.threads), folder.to_owned());
@@ -237,7 +238,7 @@ impl Disk {
             return self.shared.fail("it cannot keep up");
         }
         // If the thread has ended, its failure is on its way to the core. So too below.
-        let _ = self.writes.send(write);
+        self.writes.send(write);
     }
 
     pub fn checkpoint(&self, job: CheckpointJob) {
@@ -281,7 +282,7 @@ fn join(threads: impl IntoIterator<Item = JoinHandle<()>>) {
 impl Shared {
     fn start_threads(
         &self,
-        (log, writes): (Log, mpsc::Receiver<Write>),
+        (log, writes): (Log, queue::Receiver<Write>),
         (checkpoints, chores): (Checkpoints, mpsc::Receiver<Chore>),
     ) -> Result<[JoinHandle<()>; 2]> {
         let purger = log.purger();
@@ -323,13 +324,13 @@ impl Shared {
     }
 }
 
-fn keep_log(mut log: Log, queue: &mpsc::Receiver<Write>, shared: &Shared) -> Result<()> {
+fn keep_log(mut log: Log, queue: &queue::Receiver<Write>, shared: &Shared) -> Result<()> {
     threads::go_before_others(LOG_SLICE);
     let mut unmeasured_bytes = 0;
-    while let Ok(first) = queue.recv() {
+    while let Some(first) = queue.receive() {
         let started = Instant::now();
         let (mut last, mut bytes) = (first.id, 0);
-        for write in std::iter::once(first).chain(queue.try_iter()) {
+        for write in std::iter::once(first).chain(queue.ready()) {
             (last, bytes) = (write.id, bytes + weight(&write));
             write.ops.into_iter().try_for_each(|op| log.stage(op))?;
             if bytes >= SYNC_BYTES_MAX {
