@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_model::{Cells, Frontier, Key, ShardId, Stamp};
+use zonedb_model::{Cells, Frontier, Key, ShardId, Stamp, Value};
 use zonedb_protocol::{ClientMessage, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 
 fn stalls(world: &World) -> Vec<&[ShardId]> {
@@ -633,4 +633,31 @@ fn a_change_that_a_feed_filter_hides_is_passed_in_time() {
     shout(&mut world, middle(EAST), "filtered out");
     world.pass(2);
     assert_eq!(world.token().frontier.get(EAST), Some(world.head(EAST).1));
+}
+
+#[test]
+fn a_change_near_a_parked_view_closes_no_zone_unless_one_of_its_queries_shows_it() {
+    let mut world = watching(WEST, None, &["around"]);
+    step(&mut world, 500);
+    let stranger =
+        |world: &World, guild| world.row("player", 2, &[("at", at(495)), ("guild", Value::Int(guild))]);
+    world.insert(WEST, stranger(&world, 0));
+    world.pass(4);
+    let (_, before) = world.head(MIDDLE);
+    for guild in 1..10 {
+        world.update(stranger(&world, guild));
+        world.pass_briefly(4);
+        let owned = world.row(
+            "sign",
+            100 + guild as u64,
+            &[("at", world.owner("player", 2)), ("text", text("theirs"))],
+        );
+        world.insert(WEST, owned);
+        world.pass_briefly(4);
+    }
+    assert_eq!(world.head(MIDDLE).1, before);
+    world.insert(WEST, world.row("sign", 7, &[("at", at(490)), ("text", text("near"))]));
+    world.pass_briefly(4);
+    assert_eq!(world.heard(), ["near"]);
+    assert!(world.rig.gateway.metrics().frames_in_groups > 0);
 }

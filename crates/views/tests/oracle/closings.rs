@@ -2,7 +2,7 @@
 
 use crate::neighbours::seeds;
 use crate::play::{Kind, Play};
-use crate::queries::{queries_around, query, query_of_crowd};
+use crate::queries::{query, query_of_crowd};
 use crate::world::GRID;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -21,7 +21,14 @@ impl Play {
     fn at_rest(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         if seed % 4 == 3 {
-            let mut play = Self::asking(queries_around, Kind::CROWDED, seed, |_| {});
+            let kinds = [
+                Kind::CROWDED,
+                Kind { has_secrets: true, ..Kind::DENSE },
+                Kind { follows_others: true, ..Kind::CROWDED },
+                Kind { has_viewers: true, ..Kind::CROWDED },
+                Kind { has_rooms: true, follows_others: true, ..Kind::SPARSE },
+            ];
+            let mut play = Self::of_neighbours(kinds[seed as usize / 4 % kinds.len()], seed, |_| {});
             while play.clients.len() > 3 {
                 play.leave();
                 play.clients.pop();
@@ -91,7 +98,7 @@ impl Play {
 /// Bugs brink-4 and brink-7.
 #[test]
 fn streams_ask_for_all_the_closings_that_they_need_and_none_for_a_closing() {
-    seeds(0..24).into_par_iter().for_each(|seed| assert_eq!(Play::run_by_fits(seed), Ok(()), "seed {seed}"));
+    seeds(0..40).into_par_iter().for_each(|seed| assert_eq!(Play::run_by_fits(seed), Ok(()), "seed {seed}"));
 }
 
 #[test]

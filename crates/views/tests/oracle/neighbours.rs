@@ -29,7 +29,7 @@ type Repertoire = fn(&'static str, u64, &mut SmallRng) -> Vec<Vec<Select>>;
 
 impl Play {
     /// Each client watches the surroundings of one player or thing.
-    fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
+    pub fn of_neighbours(kind: Kind, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let usual = if kind.is_dense { queries_in_throng } else { queries_around };
         let usual = if kind.is_marching { queries_on_march } else { usual };
         Self::asking(if kind.follows_others { queries_with_others } else { usual }, kind, seed, configure)

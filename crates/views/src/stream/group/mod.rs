@@ -21,6 +21,7 @@ mod resting;
 mod seal;
 mod seen;
 mod shape;
+mod sight;
 mod transits;
 mod travel;
 mod walls;
@@ -44,6 +45,7 @@ use member::ShardBits;
 use others::{Update, Updates};
 use pass::{Content, Pass, Sheet};
 use shape::{Kind, Shape, Shapes};
+use sight::Sight;
 use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::Arc;
@@ -197,6 +199,8 @@ pub struct Group<'a> {
     last_news: Option<Stamp>,
     /// Where the window begins.
     low: Places,
+    /// That of the members that have been advanced. It is `None` if nothing is beyond the cut.
+    sight: Option<Sight>,
     /// Where the last member began.
     start: Option<Start>,
     start_at: Places,
@@ -264,6 +268,7 @@ impl Groups {
         sections.clear();
         head.set(&cut.frontier);
         let (transits, answered) = (Transits::at(&cut), Frontier::default());
+        let sight = (end != heads).then(Sight::default);
         Some(Group {
             mirrors,
             cut,
@@ -279,6 +284,7 @@ impl Groups {
             answered,
             last_news: None,
             low: Places::from_slice(&roster.low),
+            sight,
             start: None,
             start_at: Places::new(),
         })
@@ -341,6 +347,9 @@ impl<'a> Group<'a> {
         member.at.copy_from_slice(&self.end);
         if member.is_answered_ahead {
             self.note_answers(member);
+        }
+        if let Some(sight) = &mut self.sight {
+            sight.add(member);
         }
         let sections = sections..self.sections.len() as u32;
         let is_news = has_stepped || !sections.is_empty();
@@ -549,10 +558,14 @@ impl<'a> Group<'a> {
     /// What the members that have been advanced lack to pass what they must. See [`Stream::closing`](super::Stream::closing).
     pub fn closing(&self, overdue: Moment) -> Option<Closing> {
         Closing::to_pass(self.mirrors, (&self.cut.frontier, &self.answered), overdue, |history, numbers| {
-            let mut last = None;
+            let (mut watched, sight) = (SmallVec::<[_; 32]>::new(), self.sight.as_ref()?);
             self.cut.work.add(Step::Point, 2 * numbers.len());
-            history.visit_watched(numbers, &self.window.watch, |_, mark, _| last = Some(mark.stamp));
-            last.max(self.last_news)
+            history.visit_watched(numbers, &self.window.watch, |_, mark, event| watched.push((mark, event)));
+            let last = watched.iter().rfind(|(mark, event)| {
+                self.cut.work.add(Step::Change, 1);
+                sight.may_see(mark, event)
+            });
+            last.map(|(mark, _)| mark.stamp).max(self.last_news)
         })
     }
 }
