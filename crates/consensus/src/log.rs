@@ -212,6 +212,11 @@ impl Log {
         }
         self.bytes += record.len();
         let offset = self.slots.back().map_or(0, |slot| slot.offset) + record.len();
+        if self.slots.len() == self.slots.capacity() {
+            // A node's logs grow at about the same pace. If each doubled, it would copy them all in the same few turns.
+            let half = self.slots.len() / 2 + 2;
+            self.slots.reserve_exact(half + (stamp.0 % half as u64) as usize);
+        }
         self.slots.push_back(Slot { term, record, at: now, position, stamp, offset });
         Ok(())
     }
@@ -293,5 +298,28 @@ impl Storage for Log {
         snapshot.mut_metadata().index = self.base.id.index;
         snapshot.mut_metadata().term = self.base.id.term;
         Ok(snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn logs_that_grow_at_one_pace_are_not_copied_at_one_time() {
+        let log = |number: u64| {
+            let base = Base { stamp: Stamp(1_700_000_000_000_000 + 7919 * number), ..Base::default() };
+            Log::new(base, Members::default(), Allowance::default())
+        };
+        let (mut logs, record) = (Vec::from_iter((0..100).map(log)), record::encode(1, &Payload::Empty));
+        for hundreds in 0..90 {
+            let has_grown = |log: &mut Log| {
+                let before = log.slots.capacity();
+                (0..100).for_each(|_| log.push(record.clone(), Moment(0)).unwrap());
+                log.slots.capacity() > before
+            };
+            let grown = logs.iter_mut().map(has_grown).filter(|it| *it).count();
+            assert!(hundreds < 20 || grown <= 20, "{grown} logs have grown after {hundreds} hundred entries");
+        }
     }
 }
