@@ -24,7 +24,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 | Raft and members | [One crate for Raft](consensus-crate.md), [two fixes that raft-rs lacks](raft-fixes.md), [changing members](changing-members.md), [the model of members](membership-model.md), [what counts as a machine](machines.md) | |
 | Failover | [Failover](failover.md), [grey failures and quick failover](grey-failures.md) | [Liveness](liveness.md) (its timeouts) |
 | Clocks | [A node goes by its own clock](time.md), [echoes from a quorum](echoes-from-a-quorum.md), [starting the logical clock](roll-call.md) | |
-| Rounds and their cost | [One wait for a call](one-wait-a-call.md), [shorter waits in a node](shorter-waits-in-a-node.md), [the acknowledgement in a large cluster](acknowledgements.md), [cheaper calls](cheaper-calls.md), [a hot zone's writer](hot-writer.md), [sharing a node](node-fairness.md), [starting 2,000 zones](starting-2000-zones.md) | [Batching](node-batching.md) (its lengths of rounds) |
+| Rounds and their cost | [One wait for a call](one-wait-a-call.md), [shorter waits in a node](shorter-waits-in-a-node.md), [the acknowledgement in a large cluster](acknowledgements.md), [cheaper calls](cheaper-calls.md), [what is left to save in a node](cheaper-nodes.md), [a hot zone's writer](hot-writer.md), [sharing a node](node-fairness.md), [starting 2,000 zones](starting-2000-zones.md) | [Batching](node-batching.md) (its lengths of rounds) |
 | Feeds and links | [Who serves feeds](feeds-from-followers.md), [too many pictures](backfills.md), [links](links.md) | |
 | Storage and formats | [One log and one sync](log-and-sync.md), [the log in memory](log-in-memory.md), [lost and foreign files](stored-files.md), [one crate for the formats](formats.md), [one stop for release 0.5](one-stop.md), [rolling upgrades](rolling-upgrades.md) | |
 

@@ -31,19 +31,37 @@ A raised dependency was a reason to close as well, so every message and crossing
 
 ## Results
 
-These are the two bugs' scripts, on eight cores of a busy machine, with the checker on. The counts hardly depend on the load.
+These are the two bugs' workloads, once each, on eight cores of a busy machine, with the checker on.
 
 | | Before | The rule |
 |---|--:|--:|
 | Ten walkers among 4,000 idle players: transactions a second | 2,326 | 148 |
 | Frames a second there | 10,617 | 130 |
-| Three friends each: transactions a call | 9.0 | 6.9 |
+| Three friends each: transactions a call | 13.8 | 11.2 |
+| View p50 and p99 there, ms | 70, 123 | 45, 82 |
 
-The rule is not enough for three friends. Each zone there has eight streams, which together see 45 changes a second elsewhere, so nearly every closing is needed.
+On a starved machine the friends made 9.0 and 6.9 transactions a call, and we first took that for the result. But the count follows the gateway's tick. With groups that serve followed rows it was 12.7.
+Each zone there has eight streams, which together see about 45 changes a second elsewhere. So nearly every closing is needed, and only the pace merges them.
+
+Groups at first took every change within their window for seen. They now also leave out hidden updates, tables that no member reads, and strangers' owned rows (`group/sight.rs`).
+That takes a test from 18 closings to none. It changed nothing in parts of `bazaar.toml` and `outback.toml`, whose visible moves need the same closings.
+
+## What would meet the bound for friends
+
+[brink-4](bugs/brink-4-party-frames-cost-empty-commits.md) asks for five transactions a call. [The patch](needless-closings.patch) has switches for the first two options, and applies to `05fc4e49`.
+
+| Option | Transactions a call | View p50, p99 | Why not |
+|---|--:|--:|---|
+| The rule alone | 11.2 | 45, 82 | |
+| Close up to the latest stamp of any mirror | 10.7 | 42, 77 | That is within the noise of one run. A stream's own zones, with their closings, are nearly that late already |
+| The same, and at most once in 60 ms for a zone | 5.6 | 68, 109 | It costs every such view 25 ms, and saved nodes only a tenth of their time |
+| A writer promises times without a commit, up to 200 ms beyond its last transaction | About 2, by arithmetic | Not built | A successor must wait that bound out, or jump the clock and break R7. A crashed writer is now replaced within 30 ms, so either weakens a promise |
+| The same, but each promise is first echoed by a follower that has voted for nobody since | About 2 | Not built | A successor's clock would then be beyond every promise, so only a voter that has restarted needs the logged bound. It takes a count of votes in the header of nodes' packets, a flag in votes, and a model of its own. We would try this next |
 
 ## Tests
 
-The oracle's `closings` lets the world rest after every few steps. No section may come later than 400 ms, every token must have passed all real transactions within the slack, and a stranger's closing must cost nothing. A planted bug shows that each of the three is found.
+The oracle's `closings` lets the world rest after every few steps. No section may come later than 400 ms, every token must have passed all real transactions within the slack, and a stranger's closing must cost nothing. A planted bug shows that each of the three is found, and 1,000 seeds have passed.
+The gateway's `a_change_near_a_parked_view_closes_no_zone_unless_one_of_its_queries_shows_it` failed without `group/sight.rs`.
 
 The oracle, the simulator and the audit used to wait until a client's frontier had reached the end of each log. They now let it stay within the log's last lull.
 In return, the checker and the audit no longer excuse a reset by the age of a closing that the client lacked.

@@ -9,11 +9,13 @@ An independent tester of overload (a model) found it on real processes. 1,800 ca
 
 ## Cause
 
-A stream that follows rows is never parked, and `Stream::closing` has it close all its other zones for any change in one, even a change that it cannot see.
+Every frame ends at one time, so each change that a client sees needs a closing of each of its other zones. With three friends in three zones, that is about 15 for each call, less those that are merged.
+Streams that followed rows also asked for closings for changes that they could not see.
 
 ## What has been done
 
-No stream asks for [a closing that it does not need](../needless-closings.md). That leaves 6.9 transactions a call.
+No stream asks for [a closing that it does not need](../needless-closings.md). The median view fell from 70 to 45 ms, but 11 to 13 transactions a call remain, against 13.8 before on the same machine.
+That entry has the options that would meet the script's bound of five. Pacing costs a view 25 ms, and promises without a commit need a new protocol among the nodes.
 
 ## Test
 
