@@ -1183,3 +1183,5 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | partly fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
 | [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | open |
+| [x-member-listed-twice](bugs/x-member-listed-twice.md) | A client that was listed twice in one group got its changes twice | fixed |
+| [x-empty-frame-for-a-hidden-step](bugs/x-empty-frame-for-a-hidden-step.md) | A view got an empty frame for each step of a row whose column it read | fixed |

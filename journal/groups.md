@@ -54,6 +54,6 @@ Three tests of overload in `crowds.rs` are close to their bounds with either eng
 
 ## Not done
 
-- Followed keys, limits and crossings stay with the general engine, and so does a stream with no area around an anchor. So `steady.rs` remains.
+- Groups have since come to serve [followed keys and limits](groups-for-any-query.md), and [crossings](marching-in-groups.md). Streams of only fixed areas stay with the general engine, so `steady.rs` remains.
 - Members share no searches after a step. They have since come to [share their ops](nearest-cost.md).
 - Clients that have waited for a full edge are served in that edge's order, which splits their groups. That may be why the groups of the large run were small.

@@ -38,6 +38,6 @@ The figures are millions of instructions in `Gateway::poll`, by valgrind, in the
 
 ## What remains
 
-- A group has one anchor, so a view that reads an account and a hero takes steady frames, and walks if it is a nearest K. To let a member have a second anchor that seldom changes would remove most of the last row's cost.
+- The last row's view has since come to be [served by groups](groups-for-any-query.md) too.
 - A walk copies no update of such a selection unjudged, and binds it anew at each step of its centre.
 - A sorted index has no groups for these conditions, so a limit reads past the rows that fail them.
