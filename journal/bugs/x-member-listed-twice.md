@@ -5,7 +5,7 @@
 
 ## How it showed
 
-The oracle's test of groups failed in seed 4 with "the rim of a nearest K differs from a new search". No release has the bug, which lasted from `d610e2aa` to `8807861d`.
+The oracle's test of groups failed in seed 4 with "the rim of a nearest K differs from a new search". Two runs of 77,000 players then had 24 and 9 violations of S3, all in towns, and two with the fix had none. No release has the bug, which lasted from `d610e2aa` to `8807861d`.
 
 ## Cause
 
@@ -17,4 +17,4 @@ A group compares each member's own positions with the window's start. A client i
 
 ## Test
 
-That seed failed without the first fix, and passed with it alone. Since the second fix, nothing is known to list a client twice, so no test now depends on the first.
+That seed failed without the first fix, and passed with it alone. The oracle's `a_member_that_is_listed_twice_gets_its_changes_once` lists every member twice, in crowds with circles and nearest K.

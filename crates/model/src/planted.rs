@@ -62,6 +62,8 @@ pub enum Bug {
     GroupIgnoresViewersColumn,
     /// A group takes a member through a change that gives its limit another last row.
     GroupKeepsLastRow,
+    /// A group is given each member twice. That must do no harm.
+    GroupListsMembersTwice,
     /// A group shows a row in transit from a zone that joins, before the view has reached that zone.
     GroupReadsUnreachedZones,
     /// A group takes a member through a crossing although some of its rows are apart from it.
@@ -248,6 +250,7 @@ impl Bug {
         Self::FiltersOutlastColumn,
         Self::GroupIgnoresViewersColumn,
         Self::GroupKeepsLastRow,
+        Self::GroupListsMembersTwice,
         Self::GroupReadsUnreachedZones,
         Self::GroupLeavesRowsBehind,
         Self::RunDeclinedRequest,

@@ -191,6 +191,16 @@ fn both_judges_find_a_fault_that_only_a_group_of_several_has() {
     }
 }
 
+#[test]
+fn a_member_that_is_listed_twice_gets_its_changes_once() {
+    seeds(0..4).into_par_iter().for_each(|seed| {
+        planted::plant(Some(Bug::GroupListsMembersTwice));
+        let mut play = Play::run_neighbours([Kind::CROWDED, Kind::DENSE][seed as usize % 2], seed);
+        planted::plant(None);
+        assert_eq!(play.objections(false), [None, None], "seed {seed}");
+    });
+}
+
 pub fn assert_both_judges_find(bug: Bug, kind: Kind) {
     let is_found = |seed: &u64| {
         planted::plant(Some(bug));
