@@ -197,8 +197,8 @@ pub struct Group<'a> {
     answered: Frontier,
     /// The latest change beyond the cut of a row that some member follows, and may see.
     last_news: Option<Stamp>,
-    /// Where the window begins.
-    low: Places,
+    /// Where the window begins, if all the members began there.
+    low: Option<Places>,
     /// That of the members that have been advanced. It is `None` if nothing is beyond the cut.
     sight: Option<Sight>,
     /// Where the last member began.
@@ -283,7 +283,7 @@ impl Groups {
             latest,
             answered,
             last_news: None,
-            low: Places::from_slice(&roster.low),
+            low: (roster.low == roster.high).then(|| Places::from_slice(&roster.low)),
             sight,
             start: None,
             start_at: Places::new(),
@@ -384,7 +384,7 @@ impl<'a> Group<'a> {
             || Numbers::from_iter(self.cut.iter().zip(at).map(|((it, _), at)| it.history.changes_until(*at)));
         let first = match self.window.len() {
             0 => 0,
-            _ if *at == self.low[..] => 0,
+            _ if self.low.as_deref() == Some(at) => 0,
             _ if Bug::GroupStartsAllTogether.is_planted() => 0,
             LONG_WINDOW.. if self.is_one_time(at) => self.window.search_first(&numbers()),
             length => {
