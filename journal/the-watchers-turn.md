@@ -46,6 +46,8 @@ A turn that leaves a change which was mirrored over a fifth of the tick ago earn
 
 We first gave a full thread no second turns. That took them from just the threads whose views were late. A full thread now gives one for every eight turns of its sweep, which is several times what the onlookers need.
 
+At first a client could be listed twice among the second turns that were due. A group took all its members for being at its window's start, and so sent that client the same changes again (S3). The group no longer assumes that, and the list has each client once.
+
 ### The tick
 
 The tick's ceiling is 54 ms while the thread and its edges are under 78% busy, and 72 from 90% on. That is a little more careful than the setting that was measured, since the last tenth of a core bought a longer tail.
@@ -57,6 +59,17 @@ We first had the directory discount every short tick by up to a tenth. That also
 ### Interrupted lanes
 
 A crowd's lane ends after 1 ms of work. Its rest was due at once, and then took a whole lane's share of the tick again. A prompt thread so made needless frames for its crowds, and a busy one gave them rounds of over a tick. The run shows no gain beyond its noise, and the test shows the rounds.
+
+### All of them together
+
+This is `world.toml --gateways 9 --scale 0.93`, cut to 22 s, by turns in `tuning` builds. The later one is near `f12ec621`, and so also has the other work on closings and groups. The host was slower than above, and the gateways were full.
+
+| Build | View p50 | p99 | The town's p99 | The onlookers' p99 | Stolen, % |
+|---|--:|--:|--:|--:|--:|
+| `3770dccc` | 61, 60 | 135, 142 | 152, 155 | 153, 161 | 7.4, 1.2 |
+| After | 56, 52 | 115, 105 | 127, 107 | 119, 113 | 3.0, 0.6 |
+
+**Those runs still miss the three bounds.** What stands in the way is the fullest thread, which had about 3,900 clients where the mean is 3,100, and rounds of over 80 ms.
 
 ## Not kept
 
