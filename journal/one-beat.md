@@ -33,7 +33,10 @@ These are `tuning` builds by turns, with the checker on, of `capacity.toml` and 
 **With few links the beat loses.** Only the last of those three pairs had equal hosts, and there it cost 6 ms, although it halved the hub's writes. Threads that are 80% busy miss the hub's writes, and the frames of all reach an edge at once, where they waited 6.4 ms in place of 3.5.
 We had expected it to pay on any busy gateway. The patch leads only where the hub would pause anyway, and has not run in that form.
 
-With many links it takes about 3 ms off the waits, where threads get their cores. Where they are denied them for a third of the time, a call that misses the hub's write waits for a whole beat, and the views are no better. That is nearer to the hosts of the whole world, so we did not keep it. **It has not run on separate machines,** which is the run that would decide.
+With many links it takes about 3 ms off the waits, where threads get their cores. Where they are denied them for a third of the time, a call that misses the hub's write waits for a whole beat, and the views are no better. That is nearer to the hosts of the whole world, so we did not keep it. 
+One round of 77,000 players on 18 machines had a p50 and p99 of 97 and 218 ms without the beat, and 89 and 187 with it, although its worst host then lost 41% of its time against 20%. But all three runs with the beat had 110 to 179 streams that stalled on a shard, and those without had 0, 0 and 16.
+**That is unexplained, and must be traced before the patch is used.** It may be the hosts' pauses. The hub waits for its threads for under 4 ms a beat, and we found no path in the code on which it leaves a link unread for longer than two beats.
+
 Two of the six runs with few links broke a promise, one with the beat and one without, and their reports were not kept. One with 32 edges and no beat broke S3. Both builds had [second turns](the-watchers-turn.md#second-turns) that could list a client twice, and a group then sent it the same changes again. That has since been fixed. We take it for the cause, and these runs have not been repeated.
 
 With the edges' former fixed window, the beat cost one full edge 15% of its frames in three pairs, since a window then went round once in two beats.
