@@ -58,6 +58,19 @@ These are single runs of the whole workload on a quiet machine of 32 cores, with
 
 One collapse of one gateway moves a run by several points, so these rank the rules only roughly. In the directory's model, an army of 12,000 left 0.58, 0.84 and 0.79% of all players' time in rounds of over a second, in three seeds. It now leaves 0.47, 0.55 and 0.33%.
 
+## The result
+
+**The aim of under 2% of calls failed is missed.** The whole of `three_armies.toml` ran on the quiet machine (32 cores, `tuning` builds, `--cold`), the two builds by turns. The later one has that day's other changes too.
+
+| Build | Calls | Resets | View p99 | Bounds met |
+|---|---|---|---|---|
+| `3770dccc`, no checker | 28.7%, 23.3% refused from 5 s on | about 16,700, 12,700 | | |
+| `24cfe472`, checker on, no promise broken | 5.9%, 5.5%, 3.4% failed | 2,101, 1,384, 517 | 3.3, 2.4, 2.1 s | 2, 3, 4 of 20 |
+
+Most of the remaining refusals come from 40 to 55 s (the field and the change of queries), and from single gateways that collapse for 3 to 5 s. With half the workload and the checker, 0.5% failed.
+
+One earlier run of that half broke S2, S3, R1 and R3: a nearest K was off by one. Its build lacked `8807861d` (a member listed twice), which is the likely cause, but that is not proven. The four checked runs since have held, and so have debug replays with `check_rim`.
+
 ## What failed
 
 - **Finding each member's path in the history's index,** or even looking each anchor up, in every long frame. That added a little to a standing crowd's counted work, and one or two tests of overload failed. A member is now looked up only if its last steps were long.
@@ -68,7 +81,7 @@ One collapse of one gateway moves a run by several points, so these rank the rul
 - **Answers that wait for frames** showed no clear gain, and would delay every acknowledgement. So a direct client costs what it did.
 
 [One patch](marching-in-groups-switches.patch) has the last two and the rule for capacities, with switches in the environment. It applies to `3b04ee25`. [Another](marching-in-groups-dearness.patch) has the charge to zones, for the same commit.
-[Overdue until the snapshot](marching-armies.md#what-was-not-kept) was not tried again, since the better runs now reset few streams or none.
+[Overdue until the snapshot](marching-armies.md#what-was-not-kept) was not tried again, for lack of time. The last runs still reset 500 to 2,100 streams.
 
 ## Tests
 
@@ -77,6 +90,7 @@ One collapse of one gateway moves a run by several points, so these rank the rul
 
 ## What is left
 
+- The aim of under 2% of calls failed: 3.4 to 5.9% fail.
 - A member with followed rows, lists or fixed areas still leaves these frames to its stream, and so does one in a room.
 - A gateway that has reached rounds of several seconds takes 10 s or more to recover, and the planner leaves the quietest gateways with room meanwhile.
 - A hundred wide views make nearly every gateway mirror the whole field. A crossing with ten items costs a mirror as much as dozens of steps.
