@@ -458,6 +458,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [crowd-1](bugs/crowd-1-crowd-is-refused-calls-that-one-sweep-carries.md) | A crowd is refused calls that one sweep would carry | fixed |
+| [x-crowd-cliff](bugs/x-crowd-cliff.md) | A crowd is refused calls while its bystanders have time to spare, and bystanders wait for several of a crowd's tasks in one round | fixed |
 | [weigh-3](bugs/weigh-3-starved-gateway-cuts-nobody.md) | A gateway with a fiftieth of a core cuts no stream | partly fixed |
 | [shift-1](bugs/shift-1-follower-breaks-an-old-gateways-link.md) | A follower sent a gateway of release 0.3 a reply that it could not decode | fixed |
 | [edges-7](bugs/edges-7-catching-up-is-quadratic.md) | A crowd never catches up after 20 s away | fixed |

@@ -20,6 +20,8 @@ const LANES_MIN: usize = 2;
 const CROWD_SIZE_MIN: f64 = CROWD_SHARE / 2.0;
 /// A class's weight grows with this power of its wait. A lower one left a crowd's waits twice as long as its bystanders'.
 const URGENCY: i32 = 6;
+/// It is this many times greater once the class is very late, since its clients then begin to lose calls.
+const VERY_LATE_TIMES: f64 = 8.0;
 /// A class that this part of its weight's share of the time would keep prompt yields none of that part.
 const KEPT_PART: f64 = 0.5;
 /// A class is greedy if each of its clients takes more than this share of a core, which is twice what is usual.
@@ -103,7 +105,8 @@ impl Classes {
     ///
     /// Each crowd weighs as much as its clients, and the first class as much as all clients. That alone would not do,
     /// since no round is long enough for a class whose share does not cover its changes. So a weight grows steeply with
-    /// the class's wait, until that is very late, and all rounds grow together as they would in one sweep.
+    /// the class's wait, until that is very late, and all rounds grow together as they would in one sweep. A costly
+    /// class still gets there first, so those that are not yet very late then yield more to it.
     ///
     /// Two limits make a crowd that is too dense slow itself. A greedy class gains nothing by its own wait. And a class
     /// that half of its weight's part would keep prompt yields none of that half. This goes by the clock, since late frames
@@ -130,12 +133,32 @@ impl Classes {
             } else {
                 class.wait(now)
             };
+            let weight = if wait < VERY_LATE_AFTER { weight / VERY_LATE_TIMES } else { weight };
             let wait = wait.min(VERY_LATE_AFTER).max(config.longest_tick);
             let price = wait.div_duration_f64(VERY_LATE_AFTER).powi(-URGENCY) / weight;
             // What it owes is owed at the new price, or a class that has become late would wait on.
             class.ahead = class.ahead.mul_f64(price / class.price.max(1.0));
             class.price = price;
         }
+    }
+
+    /// The class that is to be served, if any has work that is due, and which of its lines may be.
+    ///
+    /// A sweep pauses between its lanes, and a late class's task may far outlast such a pause. So a sweep that is behind does
+    /// not pause for a late class that has had more than its share, or one round would wait for several of those tasks.
+    pub fn pick(&self, now: Moment, news: u64, config: &Config) -> Option<(usize, [bool; 5])> {
+        let ahead = |(class, _): &(usize, _)| self.0[*class].ahead;
+        let has_work = self.0.iter().map(|it| it.due(news).map(|due| due.is_some_and(|due| due <= now)));
+        let due = has_work.enumerate().filter(|(_, lines)| lines.contains(&true)).min_by_key(ahead)?;
+        if self.0[due.0].wait(now) <= config.longest_tick + LATE_AFTER {
+            return Some(due);
+        }
+        let is_behind = self.0.iter().map(|class| {
+            let [slow, fast] = class.sweeps.each_ref().map(|it| it.wait(now) > config.longest_tick);
+            [slow, fast, false, false, false]
+        });
+        let owed = is_behind.enumerate().filter(|it| it.1.contains(&true) && ahead(it) < ahead(&due));
+        owed.min_by_key(ahead).or(Some(due))
     }
 
     /// Start-time fair queuing.

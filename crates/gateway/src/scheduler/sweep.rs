@@ -129,10 +129,10 @@ impl Sweep {
         let is_long = now - self.began.0 > config.long_round();
         let end = if is_long { self.began_with.max(self.next + 1) } else { self.order.len() };
         let places = self.next..end.min((first + count) * length);
-        // Lanes that are a little late catch up. After a long delay, the round just goes on from now.
+        // Lanes that are a little late catch up. After a long delay, or an early lane, the round just goes on from now.
         let earliest = Moment(now.0.saturating_sub(tick.as_micros() as u64 / 4));
         let time = tick * places.len() as u32 / self.order.len().max(1) as u32;
-        self.due = self.due.max(earliest) + time;
+        self.due = self.due.clamp(earliest, now) + time;
         self.next = places.end;
         if places.end == end {
             (self.next, self.last_round) = (0, self.due.max(now) - self.began.0);

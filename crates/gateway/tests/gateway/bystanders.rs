@@ -264,7 +264,19 @@ impl World {
 
 #[test]
 fn a_crowd_that_is_too_dense_slows_itself_and_not_its_bystanders() {
-    let (mut world, step) = (World::new(), Duration::from_millis(70));
+    check_bystanders_of_a_surge(World::new());
+}
+
+/// x-crowd-cliff. Whether a round met several such tasks went by luck.
+#[test]
+fn bystanders_do_not_wait_for_a_late_crowds_task_at_each_pause_of_their_sweep() {
+    for slowness in [SLOWNESS - 2, SLOWNESS - 1] {
+        check_bystanders_of_a_surge(World::of(SQUARE, slowness, |_| {}));
+    }
+}
+
+fn check_bystanders_of_a_surge(mut world: World) {
+    let step = Duration::from_millis(70);
     let surge = world.play(8, step);
     (0..100).for_each(|key| world.resume(key));
     for [bystanders, crowd] in [surge, world.play(4, step)] {
@@ -335,4 +347,15 @@ fn a_crowd_is_not_refused_calls_that_its_gateway_could_carry() {
     let step = Duration::from_millis(400);
     let [_, crowd] = slow_world_after_a_surge(step).play(30, step);
     assert!(crowd.refusals == 0, "one sweep for all would refuse none: {crowd:?}");
+}
+
+/// x-crowd-cliff. The crowd was refused while its bystanders waited only half as long as it did.
+#[test]
+fn bystanders_yield_to_an_ordinary_crowd_that_is_about_to_lose_calls() {
+    let (mut world, step) = (World::new(), Duration::from_millis(400));
+    world.slowness = 82;
+    world.play(15, step);
+    for tally in world.play(30, step) {
+        assert!(tally.commits > 0 && tally.refusals == 0, "{tally:?}");
+    }
 }
