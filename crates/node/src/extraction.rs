@@ -40,8 +40,9 @@ impl Extraction {
                 }
             }
         }
+        let previous = node.shared.version();
         if latest.is_some_and(|latest| node.adopt_shared(latest)) {
-            node.announce_shared();
+            node.announce_shared(previous);
         }
         let has_more = extraction.unread.is_some() || extraction.position < shard.committed();
         node.shared.extraction = Some(extraction);

@@ -1,9 +1,9 @@
 //! A node's copy of the shared tables, and how it is brought up to date from another node's.
 //!
 //! The node of the shared shard's writer makes each version from that shard's log (`replica/shared.rs`), and announces
-//! it. Every other node fetches what has changed from any node that has more: the announcer, the sender of an envelope
-//! that it must hold back, or one that it asks at random. So a version that one zone has used reaches the others even if
-//! the shared shard has stopped. The copy is kept only in memory.
+//! it with the first page of its changes. Every other node fetches what it lacks from any node that has more: the
+//! announcer, the sender of an envelope that it must hold back, or one that it asks at random. So a version that one zone
+//! has used reaches the others even if the shared shard has stopped. The copy is kept only in memory.
 
 use crate::context::NodeContext;
 use crate::extraction::Extraction;
@@ -123,10 +123,18 @@ impl NodeContext {
         is_later
     }
 
-    /// Tells every other node of the copy's version.
-    pub fn announce_shared(&mut self) {
+    /// Tells every other node of the copy's version, which follows `previous`.
+    ///
+    /// The first page goes along unasked, ahead of any entry in which a zone here uses that version. If this node then
+    /// failed before it could be asked, the zone's next writer would have no copy that it may read (D2).
+    pub fn announce_shared(&mut self, previous: Option<Position>) {
         let Some(version) = self.shared.version() else { return };
+        let wanted = PageRequest { have: previous, after: None };
+        let page = previous.and_then(|_| self.shared_page(wanted));
         for node in self.others_with_shards().collect::<Vec<_>>() {
+            if let Some(page) = &page {
+                self.send_page(node, first_ticket(previous), page.clone());
+            }
             self.send(Peer::Node(node), Message::Shared(CopyMessage::Announce(version)));
         }
     }
@@ -174,11 +182,7 @@ impl NodeContext {
             CopyMessage::Announce(version) => self.learn_of_shared(from, version),
             CopyMessage::Request { ticket, wanted } => {
                 if let Some(page) = self.shared_page(wanted) {
-                    let (life, game_version) = (self.config.random_seed, self.game_version());
-                    self.send(
-                        Peer::Node(from),
-                        Message::Shared(CopyMessage::Page { ticket, life, game_version, page }),
-                    );
+                    self.send_page(from, ticket, page);
                 }
             }
             // The node asks again, and by then it may have that game.
@@ -199,6 +203,11 @@ impl NodeContext {
     /// A page of the copy, unless that is no later than the asker's.
     pub fn shared_page(&self, wanted: PageRequest) -> Option<Page> {
         self.shared.copy.as_ref()?.page(wanted, self.config.limits.piece_bytes)
+    }
+
+    fn send_page(&mut self, to: NodeId, ticket: u64, page: Page) {
+        let (life, game_version) = (self.config.random_seed, self.game_version());
+        self.send(Peer::Node(to), Message::Shared(CopyMessage::Page { ticket, life, game_version, page }));
     }
 
     fn on_page(&mut self, from: NodeId, ticket: u64, life: u64, page: Page) {

@@ -119,6 +119,13 @@ fn snapshots_are_finished_although_one_piece_holds_up_the_heartbeats() {
     refill_a_node(16, 300_000);
 }
 
+fn shared_version(rig: &mut Rig, node: usize) -> Option<Position> {
+    match rig.order(node, Order::Status) {
+        Response::Report(report) => report.shared_version,
+        other => panic!("{other:?}"),
+    }
+}
+
 /// A page takes longer than the wait for it.
 #[test]
 fn the_shared_tables_are_copied_over_a_slow_link() {
@@ -133,18 +140,55 @@ fn the_shared_tables_are_copied_over_a_slow_link() {
         (0..3).for_each(|node| _ = rig.ask(node, Message::Request(request.clone())));
         rig.run(ms(100));
     }
-    let version = |rig: &mut Rig, node| match rig.order(node, Order::Status) {
-        Response::Report(report) => report.shared_version,
-        other => panic!("{other:?}"),
-    };
     rig.run(ms(3000));
-    let latest = version(&mut rig, 0);
+    let latest = shared_version(&mut rig, 0);
     assert!(latest > Some(Position(0)));
     let writer = rig.hosts[0].node.as_ref().unwrap().map().unwrap().placement(shard).writer;
     let other = (writer.0 as usize + 1) % 3;
     rig.bytes_a_second = Some(250_000);
     rig.restart(other);
-    rig.until("it has a copy", ms(25_000), |rig| version(rig, other) == latest);
+    rig.until("it has a copy", ms(25_000), |rig| shared_version(rig, other) == latest);
+}
+
+/// The shared shard's writer dies with one of its followers, just as its own zones may read a change of so many rows.
+fn lose_the_shared_shard_at_a_new_version(rows: u64) {
+    let mut rig = idle_world(3, "export const ware = shared({ id: t.key(), text: t.bytes() });");
+    rig.run(ms(3000));
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap();
+    let (shard, table) = (map.shared_shard().unwrap(), map.game.schema.table_named("ware").unwrap().id);
+    let writer = map.placement(shard).writer.0 as usize;
+    let cells = Cells::new([(ColumnId(1), Value::Bytes(vec![7; 1000]))]);
+    let edits = (1..=rows).map(|key| (RowId::new(table, Key(key)), Some(cells.clone()))).collect();
+    for upload in Upload::parts(1, Position(0), &[table], edits, 256 << 10) {
+        rig.run(ms(100));
+        rig.ask(
+            writer,
+            Message::Request(Request { ticket: 0, shard, awaiting: None, ask: Ask::Upload(upload) }),
+        );
+    }
+    let is_made = (0..1000).any(|_| {
+        rig.run(ms(1));
+        shared_version(&mut rig, writer) > Some(Position(0))
+    });
+    assert!(is_made);
+    let latest = shared_version(&mut rig, writer);
+    [writer, (writer + 1) % 3].into_iter().for_each(|node| rig.hosts[node].crash());
+    rig.until("a running node has that version", ms(3000), |rig| {
+        shared_version(rig, (writer + 2) % 3) == latest
+    });
+}
+
+/// Bug x-version-dies-with-its-node.
+#[test]
+fn a_version_that_zones_may_have_used_outlives_the_node_that_made_it() {
+    lose_the_shared_shard_at_a_new_version(10);
+}
+
+/// This shows what is left of that bug, which is open: only a version's first page is sent unasked.
+#[test]
+#[should_panic(expected = "a running node has that version")]
+fn so_does_a_version_of_several_pages() {
+    lose_the_shared_shard_at_a_new_version(3000);
 }
 
 /// Something else holds up the updates for a while, so that each writer finds its neighbours silent.
