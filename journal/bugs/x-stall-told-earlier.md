@@ -27,6 +27,8 @@ Seed 44000654 of `lone-shared-outage` still broke ST1, on `6b4b3a1e` with the fi
 The stall was never called off, but it named the stopped zone too only at 13.35 s, which is 0.15 s after the change was overdue. So the client knew that it was stalled, which is all that ST1 promises, and for 1.4 s had an outdated reason.
 The checker could count a shard that held the stream when the stall was told. We did not widen it a second time without a review.
 
+Seed 151 of `shared-outage` on `a74b9ee4` looks the same. Its client was told at 8.36 s of one stopped zone, and at 10.00 s of another, just after a change was overdue. Seeds 833 and 1382 on `3770dccc` also break ST1, and have not been traced to a cause.
+
 ## Test
 
 The two tests in `testing/sim/tests/checks.rs` whose names begin with `st1_counts_the_stall`. Each also has a stream that had left the shard by then, which must still break ST1.

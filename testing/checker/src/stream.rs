@@ -141,6 +141,8 @@ pub struct Stream<'h> {
     pub cut: Option<Cut<'h>>,
     /// The highest position that it has been shown of each shard.
     pub seen: Frontier,
+    /// When the last frame came that had each shard in its frontier, or left it.
+    pub last_passed: BTreeMap<ShardId, Moment>,
     pub answered: Frontier,
     pub answered_at_hello: Frontier,
     pub presented: Presented,
@@ -233,6 +235,7 @@ impl<'h> Stream<'h> {
             frontier: Frontier::default(),
             cut: None,
             seen: Frontier::default(),
+            last_passed: BTreeMap::new(),
             answered: Frontier::default(),
             answered_at_hello: Frontier::default(),
             presented: Presented::Nothing,
@@ -293,10 +296,10 @@ impl<'h> Stream<'h> {
         (had, timeline.position_at(history.setting.wall(now) + history.setting.clock_error))
     }
 
-    /// Whether the last frame that this connection had brought by then had the shard in its frontier.
-    pub fn had_in_frontier(&self, shard: ShardId, when: Moment) -> bool {
+    /// The shard's position in the frontier of the last frame that this connection had brought by then.
+    pub fn position_held(&self, shard: ShardId, when: Moment) -> Option<Position> {
         let last = self.marks.iter().rfind(|mark| mark.received <= when);
-        last.is_some_and(|mark| self.connected_at <= mark.received && mark.frontier.contains(shard))
+        last.filter(|mark| self.connected_at <= mark.received)?.frontier.get(shard)
     }
 
     fn is_outdated(&self, watch: &Watch) -> bool {
@@ -508,6 +511,7 @@ impl<'h> Stream<'h> {
             );
         }
         end.iter().for_each(|(shard, position)| self.seen.raise(shard, position));
+        self.last_passed.extend(end.shards().map(|shard| (shard, now)));
         (self.frontier, self.cut, self.presented) = (frame.frontier.clone(), to, Presented::Nothing);
         self.was_redefined.clear();
         (self.has_stalled_since_frame, self.has_failure_since_frame) = (self.stalled_since.is_some(), false);

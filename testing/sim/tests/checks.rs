@@ -249,6 +249,68 @@ fn l3_excuses_a_stream_whose_row_left_for_a_stopped_zone_though_the_next_frame_i
     }
 }
 
+/// The client's stream has the second zone until a frame that comes at `leaves` ms. At `comes` ms, the next frame brings
+/// a change of the first zone that was made at 1 s.
+fn blames_a_stream_that_left_a_zone(stopped: ShardId, leaves: u64, comes: u64) -> bool {
+    let mut scene = Scene::new(GAME);
+    scene.watch("me", &[]);
+    scene.stop(stopped);
+    scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
+    let [frontier, left] =
+        [(0, 1), (1, 0)].map(|(zone, at)| Frontier::from_iter([(ZONES[zone], Position(at))]));
+    scene.receive(ms(leaves), ServerMessage::Frame(Frame { frontier, left, ..Frame::default() }));
+    scene.frame_over(&[0], ms(comes), false, &[]);
+    scene.breaks(Promise::L3)
+}
+
+/// Bug x-backlog-behind-a-stopped-zone.
+#[test]
+fn l3_excuses_a_frame_that_follows_promptly_on_one_that_a_stopped_zone_held_up() {
+    assert!(!blames_a_stream_that_left_a_zone(ZONES[1], 9100, 9101));
+}
+
+#[test]
+fn l3_is_broken_if_that_frame_came_in_time_or_long_before_or_passed_no_stopped_zone() {
+    assert!(blames_a_stream_that_left_a_zone(ZONES[1], 3900, 4300));
+    assert!(blames_a_stream_that_left_a_zone(ZONES[1], 9100, 12_200));
+    assert!(blames_a_stream_that_left_a_zone(ZONES[2], 9100, 9101));
+}
+
+/// The shared shard stops with a version that the client lacks. A frame brings just that at `arrives` ms, and the next
+/// brings a change that was made at 1 s.
+#[test]
+fn l3_excuses_a_frame_that_follows_promptly_on_the_version_of_the_shared_tables_that_it_needed() {
+    for (is_used, arrives, comes, is_broken) in [
+        (true, 9100, 9101, false),
+        (false, 9100, 9101, true),
+        (true, 3900, 4300, true),
+        (true, 9100, 12_200, true),
+    ] {
+        let game =
+            GAME.replace("query, t,", "query, shared, t,") + "export const price = shared({ id: t.key() });";
+        let (mut scene, shard) = (Scene::new(&game), GRID.shared_shard());
+        scene.0.logs.push(ShardLog { shard, ..ShardLog::default() });
+        scene.subscribe("me");
+        let frame = |zone, shared| {
+            let frontier = Frontier::from_iter([(ZONES[0], Position(zone)), (shard, Position(shared))]);
+            ServerMessage::Frame(Frame { frontier, ..Frame::default() })
+        };
+        scene.receive(ms(40), frame(1, 0));
+        let reading = |now, is_read: bool| {
+            let reads = Frontier::from_iter(is_read.then_some((shard, Position(1))));
+            Story { time: wall(now), reads, ..Story::default() }
+        };
+        scene.log(ms(800), shard, None, reading(ms(800), true));
+        scene.stop(shard);
+        scene.log(ms(950), ZONES[0], None, reading(ms(950), is_used));
+        scene.update(ms(1000), 1, [Value::Null, Value::Int(5)]);
+        scene.receive(ms(2000), ServerMessage::Stalled(vec![shard]));
+        scene.receive(ms(arrives), frame(1, 1));
+        scene.receive(ms(comes), frame(3, 1));
+        assert_eq!(scene.breaks(Promise::L3), is_broken, "{is_used} {arrives} {comes}");
+    }
+}
+
 /// The client's friend leaves for the second zone. The client gives up its query of that friend at `gives_up` ms,
 /// and at 8 s gets a reset with a change of its own row that was made at 1 s. With `is_split`, a frame just before that ends
 /// the query, as when a backlog takes several frames.

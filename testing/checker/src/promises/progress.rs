@@ -188,7 +188,10 @@ fn needs_later_version(step: &Step, overdue: Moment) -> bool {
     let (history, mut end) = (step.stream.history, step.end.clone());
     let shared = history.setting.grid.shared_shard();
     let Some(had) = step.stream.frontier.get(shared) else { return false };
-    end.set(shared, had);
+    // The version may have come in an earlier frame of the same backlog, which this one must then follow promptly.
+    let patience = history.setting.patience.unwrap_or_default();
+    let lately = overdue.max(Moment(step.now.0.saturating_sub(patience.as_micros() as u64)));
+    end.set(shared, step.stream.position_held(shared, lately).map_or(had, |then| then.min(had)));
     let latest = history.setting.wall(overdue) + history.setting.clock_error;
     let mut dependencies =
         history.unmet_dependencies(&end).filter(|it| it.of.shard == shared && it.since.shard != shared);
@@ -219,9 +222,15 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
     let overdue = from + patience + not_ours;
     // A shard that the queries came to only when the frame was overdue did not make it so.
     let passed = LazyCell::new(|| shards_passed(step, from, step.now.min(overdue + 2 * setting.clock_error)));
+    // Frames come in order (S1), so a zone holds up all that is behind a frame that passes it. The rest must follow promptly.
+    let held_an_earlier_frame = |shard| {
+        let came = stream.last_passed.get(&shard).filter(|_| shard != shared);
+        came.is_some_and(|&came| overdue < came && step.now <= came + patience)
+    };
     let touches = |shard| {
         (of_shared || is_cut || shard != shared || needs_later_version(step, overdue))
             && (step.end.contains(shard) || stream.frontier.contains(shard) || passed.contains(&shard))
+            || held_an_earlier_frame(shard)
     };
     let wait = Wait { from, until: step.now, touches: &touches };
     if step.now > overdue
@@ -246,7 +255,7 @@ fn knew_of_its_stall(step: &Step, wait: &Wait) -> bool {
         if shard == setting.grid.shared_shard() {
             step.frame.reset.is_some() && stream.gave_up_shared_at.is_some_and(|when| wait.until <= when)
         } else {
-            stream.had_in_frontier(shard, wait.until)
+            stream.position_held(shard, wait.until).is_some()
         }
     };
     let first = stream.stalls.partition_point(|(told, _)| *told <= wait.from).saturating_sub(1);
