@@ -364,8 +364,10 @@ mod tests {
     fn a_balancer_that_sends_clients_straight_back_costs_few_moves() {
         let emptiest = |edges: &[u32], _| (0..edges.len()).min_by_key(|index| edges[*index]).unwrap();
         for balancer in [emptiest, |_: &[u32], _| 0] {
-            let moved = run_behind(&[1800, 9000, 9000], one_url, 3600, balancer).1;
-            assert!((1..=160).contains(&moved), "{moved} in an hour");
+            for capacities in [&[1800, 9000][..], &[1800, 9000, 9000]] {
+                let moved = [60, 3600].map(|seconds| run_behind(capacities, one_url, seconds, balancer).1);
+                assert!(moved[0] <= 48 && (1..=160).contains(&moved[1]), "{moved:?} in a minute and an hour");
+            }
         }
     }
 

@@ -430,7 +430,8 @@ fn the_work_of_a_frame_is_linear_in_its_zones_even_if_all_depend_on_each_other()
         most
     };
     let (small, large) = (work_of_a_frame(200), work_of_a_frame(800));
-    assert!(large < small * 5, "{small:?} and {large:?}");
+    // The first bound shows that the dearest poll is not one of upkeep, whose fixed cost would hide the frame's.
+    assert!(small * 3 < large && large < small * 5, "{small:?} and {large:?}");
 }
 
 #[test]

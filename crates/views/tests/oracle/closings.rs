@@ -114,7 +114,8 @@ fn a_missing_or_a_needless_closing_is_found() {
             planted::plant(None);
             outcome == Err(objection)
         };
-        let found = (0..100).into_par_iter().find_first(is_found);
-        println!("{bug:?} is found in seed {}", found.expect("a bug was not found"));
+        let found = (0..100).into_par_iter().find_first(is_found).expect("a bug was not found");
+        println!("{bug:?} is found in seed {found}");
+        assert_eq!(Play::run_by_fits(found), Ok(()), "seed {found} without {bug:?}");
     }
 }

@@ -305,7 +305,12 @@ impl Play {
         let (token, heads) = (&self.held.token, self.world.heads());
         let is_at_rest = |(shard, position): (ShardId, Position)| {
             let (head, lull) = (heads.get(shard).unwrap(), self.world.shards[usize::from(shard.0)].lull());
-            position == head || lull.is_some_and(|lull| lull.covers(position) && lull.covers(head))
+            // The shard's word for its lull is not enough, since the stream goes by that too.
+            let log = self.world.logs[usize::from(shard.0)].iter().filter(|batch| batch.last() > position);
+            let mut txns = log.flat_map(|batch| (batch.first.0..).zip(batch.txns()));
+            position == head
+                || lull.is_some_and(|lull| lull.covers(position) && lull.covers(head))
+                    && txns.all(|(at, txn)| at <= position.0 || txn.unwrap().is_empty())
         };
         token.subscriptions.iter().map(|it| &it.id).eq(&self.wanted) && token.frontier.iter().all(is_at_rest)
     }
