@@ -22,6 +22,7 @@ A late frame is also excused by a stopped zone that an earlier frame passed, if 
 Likewise, the client counts as lacking a version of the shared tables if it still did once the change was overdue, and at most 3 s before the frame. The client must have been told of the stall, as before (ST1).
 
 With only that change, seeds 12 and 168 pass on those two commits. Seeds 959 and 1117 were traced, and not run again.
+On `3770dccc`, 4 of about 1,400 seeds of that focus failed. With this fix and [x-version-dies-with-its-node](x-version-dies-with-its-node.md), 1 of 1,400 did, which is [x-resume-is-not-told-of-its-stall](x-resume-is-not-told-of-its-stall.md).
 
 ## Test
 
