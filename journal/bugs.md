@@ -1184,7 +1184,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | partly fixed |
 | [x-backlog-behind-a-stopped-zone](bugs/x-backlog-behind-a-stopped-zone.md) | The checker blamed frames that waited behind an excused one | fixed |
 | [x-version-dies-with-its-node](bugs/x-version-dies-with-its-node.md) | A running zone refused calls, because no running node had its version of the shared tables | partly fixed |
-| [x-resume-is-not-told-of-its-stall](bugs/x-resume-is-not-told-of-its-stall.md) | In one seed, a resume waited for a stopped zone and got no `Stalled` | open |
+| [x-resume-is-not-told-of-its-stall](bugs/x-resume-is-not-told-of-its-stall.md) | A resume waited for a stopped zone and got no `Stalled` | fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
 | [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | open |
 | [x-member-listed-twice](bugs/x-member-listed-twice.md) | A client that was listed twice in one group got its changes twice | fixed |

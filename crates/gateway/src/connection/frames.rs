@@ -703,16 +703,16 @@ impl Connection {
                 feeds.work.add(Step::Search, 1);
                 services.router.start(cx, self.client, RowId::default(), Ask::Head(shard));
             }
-            if now - since > BEHIND_AFTER
-                && is_healthy
-                && self.stream.has_seen_beyond(shard, mirrored.unwrap_or_default())
-            {
+            let is_behind = self.stream.has_seen_beyond(shard, mirrored.unwrap_or_default());
+            if now - since > BEHIND_AFTER && is_healthy && is_behind {
                 let why = format!("this gateway is behind the client in shard {shard}");
                 return Err(Farewell::HandOver(Err(Error::new(ErrorCode::Unavailable, why).into())));
             }
-            stalled.extend((now - since > STALLED_AFTER && mirrored == head).then_some(shard));
-            if mirrored != head && !self.stream.has_seen_beyond(shard, mirrored.unwrap_or_default()) {
+            // A mirror that moves on ends the wait only once it has all that the client has seen.
+            if mirrored != head && !is_behind {
                 self.pace.waiting = None;
+            } else if now - since > STALLED_AFTER {
+                stalled.push(shard);
             }
         }
         stalled.sort_unstable();

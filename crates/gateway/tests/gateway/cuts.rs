@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_model::{Cells, Frontier, Key, ShardId, Stamp, Value};
+use zonedb_model::{Cells, Frontier, Key, Position, ShardId, Stamp, Value};
 use zonedb_protocol::{ClientMessage, Reset, ServerMessage, Subscription, SubscriptionId, Token};
 
 fn stalls(world: &World) -> Vec<&[ShardId]> {
@@ -660,4 +660,19 @@ fn a_change_near_a_parked_view_closes_no_zone_unless_one_of_its_queries_shows_it
     world.pass_briefly(4);
     assert_eq!(world.heard(), ["near"]);
     assert!(world.rig.gateway.metrics().frames_in_groups > 0);
+}
+
+/// Bug x-resume-is-not-told-of-its-stall. The zone's mirror comes during the wait, and stays short of the floor.
+#[test]
+fn a_resume_that_waits_for_its_floor_in_a_zone_outside_its_token_is_told_so() {
+    let mut world = watching(WEST, None, &["around"]);
+    let token = world.token();
+    world.travel(WEST, MIDDLE, world.row("player", 1, &[("at", at(middle(MIDDLE)))]));
+    world.answer = (MIDDLE, Position(100));
+    world.resume(token, Frontier::from_iter([world.answer]));
+    world.pass(2);
+    assert_eq!(stalls(&world), [[MIDDLE]]);
+    (0..100).for_each(|_| shout(&mut world, middle(MIDDLE), "catching up"));
+    world.pass(2);
+    assert_eq!((stalls(&world), resets(&world)), (vec![&[MIDDLE][..], &[]], vec![]));
 }
