@@ -493,6 +493,20 @@ fn a_token_from_before_a_lull_can_leave_a_stopped_zone() {
     assert_eq!((world.heard(), resets(&world)), (vec!["freed".to_owned()], vec![]));
 }
 
+/// Bug x-token-stays-before-a-lull. The first frame stands still, since the west has yet to close its time.
+#[test]
+fn a_client_that_resumes_before_a_lull_beyond_the_retention_gets_a_token_that_has_passed_it() {
+    let mut world = watching_both_ends();
+    world.pass(2);
+    let (token, last) = (world.token(), world.log(EAST).stamp());
+    world.log(EAST).close(EAST, Stamp(last.0 + 1000));
+    assert!(token.frontier.get(EAST) < Some(world.head(EAST).1));
+    world.log(EAST).trimmed = world.head(EAST).1.0 as usize;
+    world.resume(token, Frontier::default());
+    world.pass(3);
+    assert_eq!((world.token().frontier.get(EAST), resets(&world)), (Some(world.head(EAST).1), vec![]));
+}
+
 /// Bug waits-2.
 #[test]
 fn a_subscription_that_a_column_aims_into_a_stopped_zone_holds_up_no_later_one() {

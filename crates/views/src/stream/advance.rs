@@ -312,6 +312,8 @@ impl Stream {
             draft.resolution.take().expect("it is finished");
         let mut left = leave_shards(self, request.mirrors, &draft.end, &frontier);
         let stays = |shard| draft.stands_still && shard != request.mirrors.grid().shared_shard();
+        // Such a lull may be a run of empty transactions that replicas forget when they restart, so the token must pass it too.
+        self.owes_frame |= self.lulled.shards().any(|shard| !stays(shard));
         for (zone, position) in std::mem::take(&mut self.lulled).iter().filter(|(shard, _)| stays(*shard)) {
             if left.contains(zone) { left.set(zone, position) } else { frontier.set(zone, position) }
         }
