@@ -1185,6 +1185,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-backlog-behind-a-stopped-zone](bugs/x-backlog-behind-a-stopped-zone.md) | The checker blamed frames that waited behind an excused one | fixed |
 | [x-version-dies-with-its-node](bugs/x-version-dies-with-its-node.md) | A running zone refused calls, because no running node had its version of the shared tables | partly fixed |
 | [x-resume-is-not-told-of-its-stall](bugs/x-resume-is-not-told-of-its-stall.md) | A resume waited for a stopped zone and got no `Stalled` | fixed |
+| [x-new-mirror-forgets-a-stall](bugs/x-new-mirror-forgets-a-stall.md) | A stall was told late, or called off, when a stopped zone's mirror was made anew | fixed |
 | [x-token-stays-before-a-lull](bugs/x-token-stays-before-a-lull.md) | A client that resumed kept a token from before transactions that no shard remembers | fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
 | [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | open |

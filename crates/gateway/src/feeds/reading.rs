@@ -178,6 +178,14 @@ impl Reading {
         self.trouble.is_some_and(|(first, last)| last - first >= span && now - last < TROUBLE_LASTS)
     }
 
+    /// Takes the place of `old`. A replica that knows of no writer still serves feed snapshots, so one that brings no new
+    /// transaction does not show that the shard runs again.
+    pub fn inherit_trouble(&mut self, old: &Self, now: Moment) {
+        if self.head() <= old.head() && old.is_stalled(now, Duration::ZERO) {
+            self.trouble = old.trouble;
+        }
+    }
+
     /// Whether this is news of this feed, as it is now open.
     pub fn hear(&mut self, now: Moment, from: NodeId, id: FeedId) -> bool {
         let is_mine = self.id == id && self.node == from && self.is_open();

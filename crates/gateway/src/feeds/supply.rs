@@ -269,6 +269,7 @@ impl Supply {
         if let Some(coming) = self.coming.take_if(|coming| self.goal.is_some() && coming.head() >= self.goal)
         {
             if let Some(old) = self.serving.replace(*coming) {
+                self.serving.iter_mut().for_each(|new| new.inherit_trouble(&old, cx.now));
                 old.close(cx);
                 old.discard(cx);
             }

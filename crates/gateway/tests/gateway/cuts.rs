@@ -107,6 +107,26 @@ fn a_frame_that_is_cut_short_does_not_pass_a_zone_that_only_a_later_frame_reache
     assert_eq!(heard, ["over the border"]);
 }
 
+/// Bug x-new-mirror-forgets-a-stall. A replica serves the wider mirror's feed snapshot while the zone is still stopped.
+#[test]
+fn a_stall_outlasts_a_new_mirror_of_the_stopped_zone() {
+    let mut world = watching(MIDDLE, None, &[]);
+    put_up(&mut world, WEST, 7, "tracked");
+    world.subscribe("track", []);
+    world.pass(3);
+    world.stopped.push(WEST);
+    world.pass(2);
+    assert_eq!(stalls(&world), [[WEST]]);
+    world.stopped.clear();
+    mirror_for_another(&mut world, WEST);
+    world.stopped.push(WEST);
+    world.pass(2);
+    assert_eq!(stalls(&world), [[WEST], [WEST]], "each of the two clients is told once");
+    world.stopped.clear();
+    world.pass(3);
+    assert_eq!(stalls(&world), [&[WEST][..], &[WEST], &[], &[]]);
+}
+
 /// Bugs streams-2 and x-seed-440102321.
 #[test]
 fn a_deleted_owners_home_is_read_from_the_deletion_whatever_its_floor_and_its_mirror() {
