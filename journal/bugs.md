@@ -99,8 +99,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-2](bugs/desk-2-corrected-move-sees-players-off-early.md) | A paused publish in a move runs `onDisconnect` while tables are missing | fixed |
 | [desk-3](bugs/desk-3-follower-skips-a-new-table.md) | A following feed skipped all changes to a table that was made anew | fixed |
 | [k-backup-stalls](bugs/k-backup-stalls.md) | One zone without a writer stops the moments of the whole backup | fixed |
-| [cairn-1](bugs/cairn-1-mend-keeps-the-stale-copy.md) | `restore --mend` kept a stopped zone's stale copy of a row | fixed |
-| [cairn-3](bugs/cairn-3-power-cut-ends-partial-moments.md) | No partial moment was stored after a power cut that left a zone without a majority | fixed |
+| [cairn-1](bugs/cairn-1-mend-keeps-the-stale-copy.md) | `restore --mend` kept a stopped zone's stale copy of a row | partly fixed |
+| [cairn-3](bugs/cairn-3-power-cut-ends-partial-moments.md) | No partial moment was stored after a power cut that left a zone without a majority | partly fixed |
 | [k-dead-letters](bugs/k-dead-letters-failed-request-leaves-no-dead-letter.md) | Beyond 4 MiB of dead letters, a failed request that nobody awaits leaves none | partly fixed |
 | [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | partly fixed |
 | [quorum-2](bugs/quorum-2-stop-waiting-gives-up-a-running-node.md) | `stop-waiting` gave up a node that ran and answered, and calls were then lost | fixed |
@@ -327,7 +327,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | open |
 | [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | partly fixed |
 | [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | partly fixed |
-| [cairn-2](bugs/cairn-2-moved-world-loads-rows-twice.md) | A moved world made rows without keys again | fixed |
+| [cairn-2](bugs/cairn-2-moved-world-loads-rows-twice.md) | A moved world made rows without keys again | partly fixed |
 | [cairn-4](bugs/cairn-4-notes-displace-commands.md) | Backup agents' notes displaced every other recorded command | fixed |
 | [k-sql-messages](bugs/k-sql-messages.md) | `zonedb sql` leaves out what is in a message, and does not say that any is under way | fixed |
 | [panel-1](bugs/panel-1-new-writer-forgets-a-failing-tick.md) | The console forgets a failing tick when its zone changes writer | fixed |

@@ -1,6 +1,6 @@
 # cairn-1: `restore --mend` kept a stopped zone's stale copy of a row
 
-**Status:** fixed
+**Status:** partly fixed
 **Class:** lost data
 
 ## How it showed
@@ -24,6 +24,7 @@ A row with a minted key that left the stopped zone and was deleted at its home, 
 
 `mending_drops_a_stopped_zones_copy_of_a_row_that_has_left_it`, in `crates/backup/tests/moments/outages.rs`, was seen to fail without the fix.
 The finder's script holds on real processes.
+What is left has no test yet.
 
 ## Cost
 

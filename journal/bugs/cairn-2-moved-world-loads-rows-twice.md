@@ -1,6 +1,6 @@
 # cairn-2: A moved world made rows without keys again
 
-**Status:** fixed
+**Status:** partly fixed
 **Class:** wrong answer
 
 ## How it showed
@@ -23,6 +23,7 @@ The values of struct fields and owners still have ids, so after a move such rows
 
 `rows_without_keys_are_made_again_only_under_a_name_that_the_operator_gives`, in `crates/zonedb/tests/cluster/backup/reloading.rs`, now moves to a world with other ids. It was seen to fail without the fix. No test moves a spreadsheet's record.
 The finder's script holds on real processes.
+What is left has no test yet.
 
 ## Cost
 

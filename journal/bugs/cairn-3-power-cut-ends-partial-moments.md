@@ -1,6 +1,6 @@
 # cairn-3: No partial moment was stored after a power cut that left a zone without a majority
 
-**Status:** fixed
+**Status:** partly fixed
 **Class:** lost data
 
 ## How it showed
@@ -27,6 +27,7 @@ These moments rest on an unbroken log. Each start of an agent during such an out
 
 `a_restore_has_the_other_zones_play_in_timelines_that_begin_during_an_outage` and `a_restore_says_that_it_lacks_a_timeline_without_moments`, in `crates/backup/tests/moments/outages.rs`. Both were seen to fail without the fix. Passing over a copy's moment has no test.
 The finder's script holds on real processes.
+What is left has no test yet.
 
 ## Cost
 
