@@ -38,5 +38,4 @@ pub use frame::{MARK_LENGTHS, MESSAGE_BYTES_MAX};
 pub use handshake::{ask_admission, has_namesake_at};
 pub use link::QUEUE_BYTES_MAX;
 pub use net::{Event, ForeignAddresses, Net, Traffic};
-pub use pacing::NextWrite;
 pub use zonedb_format::handshake::Refusal;

@@ -16,7 +16,7 @@ use crate::faults::Faults;
 use crate::frame::Outbox;
 use crate::handshake::{Failure, Greeted, Identity};
 use crate::link::{CHECK_EVERY, Condition, Link};
-use crate::pacing::{NextWrite, Pacing};
+use crate::pacing::Pacing;
 use crate::wakeups::{LinkId, Wakeups};
 use crate::{Config, Fault, Refusal};
 use std::future::poll_fn;
@@ -152,8 +152,18 @@ impl Net {
     }
 
     /// From now on it pauses between writes, so as to make about 8,000 a second at most. After a lull, `burst` writes earn no pause.
-    pub fn pace(&mut self, next_write: NextWrite, burst: u32) {
-        self.pacing = Some(Pacing::new(next_write, burst));
+    pub fn pace(&mut self, burst: u32) {
+        self.pacing = Some(Pacing::new(burst));
+    }
+
+    /// The pause that its last writes have earned.
+    pub fn pause(&self) -> Duration {
+        self.pacing.as_ref().map_or(Duration::ZERO, |pacing| pacing.pause)
+    }
+
+    /// While a paced net is corked, only `write_now` writes, and its owner must keep the pauses.
+    pub fn cork(&mut self, is_corked: bool) {
+        self.pacing.iter_mut().for_each(|pacing| pacing.is_corked = is_corked);
     }
 
     /// Learns the nodes' addresses, and which cluster this is. Call it when the map's version changes.
@@ -264,6 +274,11 @@ impl Net {
         if self.to_write.is_empty() || self.pacing.as_mut().is_some_and(Pacing::is_pausing) {
             return 0;
         }
+        self.write_now()
+    }
+
+    /// The same as `flush`, even during a pause.
+    pub fn write_now(&mut self) -> u32 {
         let mut writes = 0;
         while let Some(id) = self.to_write.pop() {
             let Some(link) = self.links.get_mut(&id) else { continue };

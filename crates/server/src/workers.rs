@@ -7,10 +7,16 @@
 //! Queues carry batches. A sender takes the lock once for all that it has gathered, and makes a system call only if
 //! the receiver is asleep. The queues have no bound of their own, because only a hub knows what may be left out:
 //! see [`Outboxes::is_caught_up`].
+//!
+//! In a quiet process every thread wakes for each message. In a busy one the hub leads a [`beat`] for them all.
+
+mod beat;
 
 use crate::clock::Clock;
 use crate::monitor::Monitor;
 use anyhow::{Context, Result, ensure};
+use beat::Beat;
+pub use beat::Step;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -32,6 +38,12 @@ const WAKE_EVERY: Duration = Duration::from_micros(500);
 const WAKE_BURST: u32 = 8;
 /// A hub that keeps waking does so this many times in its slowest worker's beat. Otherwise each packet would wake it.
 const HUB_TURNS_A_BEAT: u32 = 2;
+/// The hub leads a beat that is at least this long. A shorter one would save less than the waits for each other cost.
+const LED_FROM: Duration = Duration::from_millis(2);
+/// The steps of a beat after which the hub writes, each with the part of the beat for which it waits for a slow worker.
+const PATIENCE: [(Step, f32); 2] = [(Step::Called, 0.5), (Step::Resting, 0.75)];
+/// A worker goes by its own clock once it has had no beat for so many of them.
+const MISSED_BEATS: u32 = 2;
 
 /// The part of a process that its workers share.
 pub trait Hub {
@@ -45,6 +57,18 @@ pub trait Hub {
 
     /// Writes what the workers' messages have left to send.
     fn flush(&mut self);
+
+    /// The pause that its last writes have earned, and so the shortest beat that it can keep. A hub that leaves this at
+    /// zero, and whose workers set no beat, needs neither of the next two methods.
+    fn pause(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// While it is corked, only `write` writes.
+    fn cork(&mut self, _is_corked: bool) {}
+
+    /// Writes what is complete once the workers have come so far in a beat.
+    fn write(&mut self, _step: Step) {}
 
     /// Waits until something happens outside the process, and handles it. It must be cancel safe.
     async fn receive(&mut self, workers: &mut Outboxes<Self::Down>);
@@ -83,26 +107,28 @@ pub async fn run<H: Hub + 'static, W: Send + 'static>(
     }
     let (to_hub, mut running) = (Arc::new(Queue::new()), JoinSet::new());
     let mut outboxes = Outboxes { batches: Vec::new(), queues: Vec::new() };
+    let beat = Arc::new(Beat::new(workers.len()));
     for (index, worker) in workers.into_iter().enumerate() {
-        let (to_hub, inbox, (finish, finished)) =
-            (to_hub.clone(), Arc::new(Queue::new()), oneshot::channel());
+        let (to_hub, inbox, beat, (finish, finished)) =
+            (to_hub.clone(), Arc::new(Queue::new()), beat.clone(), oneshot::channel());
         outboxes.batches.push(Vec::new());
         outboxes.queues.push(inbox.clone());
         let main = move || {
-            let port = Port::new(Route::Queued { index, batch: Vec::new(), to_hub, inbox });
+            let port = Port::new(Route::Queued { index, batch: Vec::new(), to_hub, inbox, beat });
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             LocalSet::new().block_on(&runtime, work(worker, port))
         };
         std::thread::Builder::new().name(format!("{name}-{index}")).spawn(move || finish.send(main()))?;
         running.spawn(finished);
     }
-    serve(hub, &to_hub, outboxes, running, monitor).await
+    serve(hub, &to_hub, &beat, outboxes, running, monitor).await
 }
 
 /// The loop of a hub that has its own thread.
 async fn serve<H: Hub>(
     mut hub: H,
     inbox: &Queue<(usize, H::Up)>,
+    beat: &Beat,
     mut outboxes: Outboxes<H::Down>,
     mut running: JoinSet<Result<Result<()>, oneshot::error::RecvError>>,
     monitor: Monitor,
@@ -110,25 +136,53 @@ async fn serve<H: Hub>(
     // The workers may keep every core busy, and each call passes through a hub several times.
     zonedb_storage::threads::go_before_others(HUB_SLICE);
     let (mut messages, mut next_publication) = (Vec::new(), inbox.clock.now());
+    let mut take_messages = |hub: &mut H, outboxes: &mut Outboxes<H::Down>| {
+        inbox.take(&mut messages);
+        let any = !messages.is_empty();
+        messages.drain(..).for_each(|(worker, message)| hub.on_worker(worker, message, outboxes));
+        any
+    };
     let mut wake_ups = WakeUps { earned: Instant::now() };
+    let (mut began, mut had_work) = (Instant::now(), false);
     while !running.is_empty() {
-        let beat = outboxes.queues.iter().map(|queue| queue.beat_micros.load(Relaxed)).max().unwrap_or(0);
-        let pause = wake_ups.pause(Instant::now(), Duration::from_micros(beat.into()) / HUB_TURNS_A_BEAT);
+        let length = outboxes.slowest_beat().max(hub.pause());
+        let is_led = had_work && length >= LED_FROM;
+        hub.cork(is_led);
+        let pause = if is_led {
+            (began + length).saturating_duration_since(Instant::now())
+        } else {
+            beat.stop();
+            wake_ups.pause(Instant::now(), outboxes.slowest_beat() / HUB_TURNS_A_BEAT)
+        };
         std::thread::sleep(pause);
-        if !pause.is_zero() || !inbox.is_empty() {
+        began = Instant::now();
+        if is_led || !pause.is_zero() || !inbox.is_empty() {
             // Only so does the runtime look at the sockets, while the workers keep the hub busy.
             tokio::task::yield_now().await;
         }
+        had_work = true;
         tokio::select! {
             biased;
             Some(ended) = running.join_next() => ended?.context("a worker thread has panicked")??,
             () = hub.receive(&mut outboxes) => {}
             () = inbox.ready() => {}
+            () = std::future::ready(()), if is_led => had_work = false,
         }
-        inbox.take(&mut messages);
-        messages.drain(..).for_each(|(worker, message)| hub.on_worker(worker, message, &mut outboxes));
-        outboxes.flush();
-        hub.flush();
+        if is_led {
+            beat.begin(length);
+            outboxes.wake_all();
+            let woken = std::time::Instant::now();
+            for (step, patience) in PATIENCE {
+                beat.wait_for(step, woken + length.mul_f32(patience));
+                had_work |= take_messages(&mut hub, &mut outboxes);
+                hub.write(step);
+            }
+        } else {
+            take_messages(&mut hub, &mut outboxes);
+            outboxes.flush();
+            hub.flush();
+            began = Instant::now();
+        }
         if inbox.clock.now() >= next_publication {
             next_publication = inbox.clock.now() + PUBLISH_EVERY;
             let (up, mut down) = (inbox.waits(), Spans::default());
@@ -153,6 +207,7 @@ pub struct Port<H: Hub> {
     route: Route<H>,
     wake_ups: WakeUps,
     beat: Duration,
+    has_own_clients: bool,
 }
 
 enum Route<H: Hub> {
@@ -162,16 +217,24 @@ enum Route<H: Hub> {
         batch: Vec<(usize, H::Up)>,
         to_hub: Arc<Queue<(usize, H::Up)>>,
         inbox: Arc<Queue<H::Down>>,
+        beat: Arc<Beat>,
     },
 }
 
 impl<H: Hub> Port<H> {
     fn new(route: Route<H>) -> Self {
-        Self { route, wake_ups: WakeUps { earned: Instant::now() }, beat: Duration::ZERO }
+        Self {
+            route,
+            wake_ups: WakeUps { earned: Instant::now() },
+            beat: Duration::ZERO,
+            has_own_clients: true,
+        }
     }
 
     /// From now on a worker that keeps waking does so only once in `beat`, and what is due may wait that long.
-    pub fn set_beat(&mut self, beat: Duration) {
+    /// Without clients of its own it keeps the hub's beat if that is longer, since all its work would wait for the hub.
+    pub fn set_beat(&mut self, beat: Duration, has_own_clients: bool) {
+        self.has_own_clients = has_own_clients;
         if std::mem::replace(&mut self.beat, beat) != beat
             && let Route::Queued { inbox, .. } = &self.route
         {
@@ -195,8 +258,16 @@ impl<H: Hub> Port<H> {
         }
     }
 
-    /// A worker's wait between two turns: until the hub has added to `messages`, `woken` is ready, or it is `due`.
-    /// An inline hub runs only in here. The worker keeps `timer`, because setting a new one for each turn is dear.
+    /// The same, once a turn has queued its calls.
+    pub fn flush_calls(&mut self) {
+        self.flush();
+        if let Route::Queued { index, beat, .. } = &self.route {
+            beat.note_called(*index);
+        }
+    }
+
+    /// A worker's wait between two turns: until the hub has added to `messages` or begun a beat, `woken` is ready, or it is
+    /// `due`. An inline hub runs only in here. The worker keeps `timer`, because setting a new one for each turn is dear.
     pub async fn wait(
         &mut self,
         messages: &mut Vec<H::Down>,
@@ -210,10 +281,22 @@ impl<H: Hub> Port<H> {
             // Only so does the runtime look at the sockets.
             tokio::task::yield_now().await;
         } else {
-            // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
-            std::thread::sleep(
-                self.wake_ups.pause(now, WAKE_EVERY.max(self.beat)).min(due - now + self.beat),
-            );
+            let (led, hubs_beat) = match &self.route {
+                Route::Inline(hub, _) => (None, Some(hub.pause())),
+                Route::Queued { index, beat, .. } => (beat.rest(*index), None),
+            };
+            let beat = self.beat.max(led.or(hubs_beat).filter(|_| !self.has_own_clients).unwrap_or_default());
+            if led.is_some() {
+                timer.as_mut().reset(now + beat * MISSED_BEATS);
+                tokio::select! {
+                    biased;
+                    () = self.receive(messages) => return self.end_rest(),
+                    () = timer.as_mut() => {}
+                }
+            } else {
+                // The runtime's timers count whole milliseconds, and each packet would wake its thread meanwhile.
+                std::thread::sleep(self.wake_ups.pause(now, WAKE_EVERY.max(beat)).min(due - now + beat));
+            }
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
@@ -225,9 +308,17 @@ impl<H: Hub> Port<H> {
             () = std::future::ready(()), if is_busy => {}
             () = timer => {}
         }
+        self.end_rest();
     }
 
-    /// Waits until it has added all that the hub has for this worker, at least one message. Cancel safe.
+    fn end_rest(&self) {
+        if let Route::Queued { index, beat, .. } = &self.route {
+            beat.end_rest(*index);
+        }
+    }
+
+    /// Waits until it has added all that the hub has for this worker. That is at least one message, unless the worker
+    /// is not resting. Cancel safe.
     async fn receive(&mut self, messages: &mut Vec<H::Down>) {
         match &mut self.route {
             Route::Inline(hub, outboxes) => {
@@ -236,8 +327,10 @@ impl<H: Hub> Port<H> {
                 }
                 shift(&mut outboxes.batches[0], messages);
             }
-            Route::Queued { inbox, .. } => {
-                inbox.ready().await;
+            Route::Queued { index, inbox, beat, .. } => {
+                while inbox.is_empty() && !beat.has_ended_rest(*index) {
+                    inbox.filled.notified().await;
+                }
                 inbox.take(messages);
             }
         }
@@ -283,14 +376,25 @@ impl<T> Outboxes<T> {
         self.batches.iter_mut().for_each(|batch| batch.push(message()));
     }
 
-    /// Whether the worker has taken all that it was sent.
+    /// Whether the worker has taken all that it has been handed.
     pub fn is_caught_up(&self, worker: usize) -> bool {
-        self.batches[worker].is_empty() && self.queues.get(worker).is_none_or(|queue| queue.is_empty())
+        self.queues.get(worker).map_or(self.batches[worker].is_empty(), |queue| queue.is_empty())
     }
 
-    /// Hands the workers what is queued. This is done after each of the hub's turns anyway.
+    /// Hands the workers what is queued. This is done in each of the hub's turns anyway.
     pub fn flush(&mut self) {
         self.queues.iter().zip(&mut self.batches).for_each(|(queue, batch)| queue.put(batch));
+    }
+
+    /// The same, and it also wakes those for which it has nothing.
+    fn wake_all(&mut self) {
+        self.flush();
+        self.queues.iter().for_each(|queue| queue.filled.notify_one());
+    }
+
+    fn slowest_beat(&self) -> Duration {
+        let micros = self.queues.iter().map(|queue| queue.beat_micros.load(Relaxed)).max();
+        Duration::from_micros(micros.unwrap_or(0).into())
     }
 }
 

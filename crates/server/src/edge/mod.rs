@@ -28,7 +28,7 @@ use std::net::SocketAddr;
 use zonedb_edge::{Config, Edge, Limits};
 use zonedb_format::Peer;
 use zonedb_model::EdgeId;
-use zonedb_net::{EdgeLinks, Encryption, NextWrite, Secret};
+use zonedb_net::{EdgeLinks, Encryption, Secret};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -106,7 +106,6 @@ pub async fn run(args: Args) -> Result<()> {
             Secret::rotating(keys),
             links,
             args.encrypt,
-            NextWrite::default(),
         ),
         listener,
         stop,

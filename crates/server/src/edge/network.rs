@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use zonedb_format::edge::EdgeMessage;
 use zonedb_format::{Message, Peer};
 use zonedb_model::{EdgeId, FastMap, GatewayId};
-use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, NextWrite, Secret, Traffic};
+use zonedb_net::{Config, EdgeLinks, Encryption, Event, Net, Secret, Traffic};
 
 /// An address that cannot be reached is dialled many times a second, and logged only this often.
 const WARN_EVERY: Duration = Duration::from_secs(30);
@@ -104,7 +104,6 @@ impl Network {
         secret: Secret,
         edge_links: EdgeLinks,
         encryption: Encryption,
-        next_write: NextWrite,
     ) -> Self {
         let (Peer::Edge(EdgeId(process)) | Peer::Gateway(GatewayId(process))) = me else {
             unreachable!("only edges and gateways are on this network")
@@ -115,7 +114,7 @@ impl Network {
         let mut net =
             Net::new(Config { me, seeds, cluster_secret: secret, admin_token, encryption, edge_links });
         net.dial_as(Peer::Edge(EdgeId(process)));
-        net.pace(next_write, 0);
+        net.pace(0);
         Self { net, process, threads, events: Vec::new(), dialled }
     }
 

@@ -7,7 +7,7 @@
 //! packets for this thread's core go straight there.
 //!
 //! A write costs far more than what it carries. So a turn writes calls to nodes when it begins and all else when it
-//! ends, and a thread that keeps being woken takes its turns on the core's beat.
+//! ends, and a thread that keeps being woken takes its turns on a beat: the core's, or one that the hub leads.
 
 use super::http_calls;
 use super::links::{Down, Links, Up};
@@ -31,7 +31,6 @@ use zonedb_gateway::hub::News;
 use zonedb_gateway::tape::{Identity, Record};
 use zonedb_gateway::{Admitted, ConnectionId, Gateway, turn};
 use zonedb_model::{EdgeId, GatewayId, Moment, PREFETCH_BATCH, SessionId, Timestamp};
-use zonedb_net::NextWrite;
 use zonedb_protocol::guests::{Challenge, Credential};
 use zonedb_protocol::{Error, ErrorCode, Hello, ServerMessage};
 
@@ -40,8 +39,6 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const STARVED_AFTER: Duration = Duration::from_secs(30);
 /// The thread's own edge may write to sockets for as long as the rest of the turn took, and for at least this long.
 const EDGE_SHARE: Duration = Duration::from_millis(3);
-/// Packets go to the hub at least this long before it writes. The runtime's timers can be this late.
-const PACKET_LEAD: Duration = Duration::from_millis(1);
 
 pub struct Driver {
     id: GatewayId,
@@ -51,10 +48,6 @@ pub struct Driver {
     /// When that next has work, unless it has been told something since.
     own_edge_due: Option<Moment>,
     hub: Port<Links>,
-    /// When the hub next writes to edges.
-    next_write: NextWrite,
-    /// Until when this thread lets its packets fill.
-    packets_due: Option<Moment>,
     /// Whether this turn has written its calls.
     has_written: bool,
     sign_in: SignIn,
@@ -73,7 +66,7 @@ impl Driver {
         (id, core): (GatewayId, Gateway),
         edges: EdgeLinks,
         own_edge: Clients,
-        (hub, next_write): (Port<Links>, NextWrite),
+        hub: Port<Links>,
         (sign_in, gateway_urls): (SignIn, GatewayUrls),
         recorder: Recorder,
         clock: Clock,
@@ -86,8 +79,6 @@ impl Driver {
             own_edge,
             own_edge_due: None,
             hub,
-            next_write,
-            packets_due: None,
             has_written: false,
             sign_in,
             gateway_urls,
@@ -108,7 +99,7 @@ impl Driver {
         while !self.exit.is_due(self.clock.now(), self.core.is_finished() && self.own_edge.core.is_finished())
         {
             let due = self.turn(&mut events).map(|due| self.clock.instant(due))?;
-            self.hub.set_beat(self.core.beat());
+            self.hub.set_beat(self.core.beat(), self.own_edge.core.has_clients());
             self.hub.wait(&mut events, self.own_edge.woken(), timer.as_mut(), due).await;
         }
         Ok(())
@@ -139,7 +130,6 @@ impl Driver {
         self.has_written = false;
         let (made, core_due) = turn::finish_turn(self, start, reading);
         self.http_calls.finish(made, &mut self.core);
-        self.schedule_packets(made, made - start);
         let mut links_due = self.send_packets(made).0;
         let (mut now, mut edge_due) = (made, made);
         let edge_share_ends = made + EDGE_SHARE.max(made - start);
@@ -180,22 +170,9 @@ impl Driver {
         due
     }
 
-    /// With a hundred edge threads, a turn has about one record for each, and a packet costs as much as its record. So while
-    /// the hub pauses anyway, the packets fill here. Clients of the thread's own edge do not wait for the hub.
-    fn schedule_packets(&mut self, now: Moment, turn: Duration) {
-        let lead = PACKET_LEAD.max(turn).max(self.core.beat());
-        let spare = || self.next_write.time_left().saturating_sub(lead);
-        let due = self.packets_due.unwrap_or_else(|| now + spare());
-        self.packets_due = (due > now && !self.own_edge.core.has_clients()).then_some(due);
-    }
-
     /// Sends each edge one packet with all that its clients have been told. Returns when the links have more to
     /// do, and whether the thread's own edge got a packet.
     fn send_packets(&mut self, now: Moment) -> (Moment, bool) {
-        if let Some(due) = self.packets_due {
-            self.hub.flush();
-            return (if self.edges.has_inputs() { now } else { due }, false);
-        }
         let (due, mut has_own_packet) = (self.edges.poll(now), false);
         for (edge, message) in self.edges.outgoing() {
             if edge.0 == self.id.0 {
@@ -399,7 +376,7 @@ impl turn::Driver for Driver {
             self.hub.send(Up::Send(to, message));
         });
         if !std::mem::replace(&mut self.has_written, true) {
-            self.hub.flush();
+            self.hub.flush_calls();
         }
     }
 }

@@ -6,7 +6,7 @@ use crate::clock::Clock;
 use crate::edge::network::{self, Network};
 use crate::signals::Stop;
 use crate::switches::{Switch, Switches, freeze};
-use crate::workers::{self, Outboxes};
+use crate::workers::{self, Outboxes, Step};
 use futures_util::FutureExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use zonedb_format::{Message, Peer};
 use zonedb_gateway::ConnectionId;
 use zonedb_gateway::hub::{BACKLOG_BYTES, Hub, News, Output};
 use zonedb_model::{Moment, NodeId, ShardId};
-use zonedb_net::{Event, Net, NextWrite};
+use zonedb_net::{Event, Net};
 
 /// Workers send their figures every 100 ms, each at its own time.
 const PUBLISH_EVERY: Duration = Duration::from_millis(90);
@@ -89,7 +89,7 @@ impl Links {
         metrics: Metrics,
         clock: Clock,
     ) -> Self {
-        net.pace(NextWrite::default(), UNPACED_WRITES);
+        net.pace(UNPACED_WRITES);
         Self {
             hub: Hub::new(threads, BACKLOG_BYTES),
             net,
@@ -160,6 +160,13 @@ impl Links {
         self.net.take_receiving().into_iter().for_each(|peer| self.hub.on_progress(peer));
     }
 
+    fn on_http_call(&self, call: Box<http_calls::Request>, workers: &mut Outboxes<Down>) {
+        // A thread that has ended would leave it waiting until the last one has. To drop it refuses it.
+        if !self.is_stopping {
+            workers.send(zonedb_net::random() as usize % workers.len(), Down::HttpCall(call));
+        }
+    }
+
     fn on_switch(&mut self, switch: Switch, workers: &mut Outboxes<Down>) {
         match switch {
             Switch::Net(fault) => {
@@ -212,6 +219,24 @@ impl workers::Hub for Links {
         self.edges.flush();
     }
 
+    fn pause(&self) -> Duration {
+        self.net.pause().max(self.edges.net.pause())
+    }
+
+    fn cork(&mut self, is_corked: bool) {
+        [&mut self.net, &mut self.edges.net].into_iter().for_each(|net| net.cork(is_corked));
+    }
+
+    fn write(&mut self, step: Step) {
+        // This counts what is queued, for the time that messages wait.
+        self.flush();
+        if step == Step::Called {
+            self.net.write_now()
+        } else {
+            self.edges.net.write_now()
+        };
+    }
+
     async fn receive(&mut self, workers: &mut Outboxes<Down>) {
         tokio::select! {
             biased;
@@ -221,16 +246,17 @@ impl workers::Hub for Links {
                 workers.broadcast(|| Down::Stop);
             }
             switch = self.switches.next() => self.on_switch(switch, workers),
-            Some(call) = self.http_calls.recv() => {
-                // A thread that has ended would leave it waiting until the last one has. To drop it refuses it.
-                if !self.is_stopping {
-                    workers.send(zonedb_net::random() as usize % workers.len(), Down::HttpCall(call));
-                }
-            }
-            () = self.net.receive(&mut self.events) => self.on_events(workers),
+            Some(call) = self.http_calls.recv() => self.on_http_call(call, workers),
+            () = self.net.receive(&mut self.events) => {}
             () = self.edges.receive() => {}
         }
-        // Nodes that never stop talking must not keep the edges waiting.
+        // The next call may be a beat away, and a source that never rests must not keep the others waiting.
+        for _ in 0..self.http_calls.len() {
+            self.http_calls.try_recv().into_iter().for_each(|call| self.on_http_call(call, workers));
+        }
+        if !self.events.is_empty() || self.net.receive(&mut self.events).now_or_never().is_some() {
+            self.on_events(workers);
+        }
         self.edges.receive().now_or_never();
         self.edges.dispatch(|to, news| workers.send(to, Down::Edge(news)));
     }

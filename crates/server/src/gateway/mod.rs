@@ -47,7 +47,7 @@ use zonedb_format::memory::Memory;
 use zonedb_gateway::tape::Record;
 use zonedb_gateway::{Config, Gateway, HISTORY_BYTES_A_THREAD, HistoryBudget};
 use zonedb_model::{EdgeId, GatewayId};
-use zonedb_net::{Net, NextWrite, Secret};
+use zonedb_net::{Net, Secret};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -184,13 +184,11 @@ pub async fn run(args: Args) -> Result<()> {
     config.warm_mirrors = args.warm_mirrors.unwrap_or(config.warm_mirrors);
     config.answers_wait = args.answers_wait;
     config.steers = args.steer == "on";
-    let next_write = NextWrite::default();
     let worker = |(thread, inlet)| Worker {
         config: Config { id: id.thread(thread), ..config.clone() },
         redirects: args.redirects == "on",
         inlet,
         sign_in: sign_in.for_worker(thread),
-        next_write: next_write.clone(),
         tape: args.tape.clone(),
         clock,
     };
@@ -199,15 +197,8 @@ pub async fn run(args: Args) -> Result<()> {
     let metrics = metrics::Metrics::new(monitor.clone(), listener, threads);
     let unsupported = net.unsupported().clone();
     let edge_secret = rotating_edge_secret(args.edge_secret, args.access.clone());
-    let mut edges = Network::new(
-        Peer::Gateway(id),
-        threads,
-        Vec::new(),
-        edge_secret,
-        edge_links,
-        args.access.encrypt,
-        next_write,
-    );
+    let mut edges =
+        Network::new(Peer::Gateway(id), threads, Vec::new(), edge_secret, edge_links, args.access.encrypt);
     edges.net.listen(edge_listener);
     let stop = Stop::watch()?;
 
@@ -307,14 +298,13 @@ struct Worker {
     redirects: bool,
     inlet: Inlet,
     sign_in: SignIn,
-    next_write: NextWrite,
     tape: Option<PathBuf>,
     clock: Clock,
 }
 
 impl Worker {
     async fn run(self, hub: Port<Links>) -> Result<()> {
-        let Self { config, redirects, inlet, sign_in, next_write, tape, clock } = self;
+        let Self { config, redirects, inlet, sign_in, tape, clock } = self;
         let (id, now) = (config.id, clock.now());
         let entry = GatewayEntry { url: config.url.clone(), edge_address: config.edge_address.clone() };
         let mut recorder = tape.map_or_else(|| Ok(Recorder::default()), |it| Recorder::create(&it, id))?;
@@ -331,6 +321,6 @@ impl Worker {
         let own_edge = Clients::new(Edge::new(edge, now), Sockets::new(inlet)?);
         let sign_in = (sign_in, sign_in::GatewayUrls::new(&config.url));
         let (core, edges) = (Gateway::new(config, now), EdgeLinks::new(id, entry, limits));
-        Driver::new((id, core), edges, own_edge, (hub, next_write), sign_in, recorder, clock).run().await
+        Driver::new((id, core), edges, own_edge, hub, sign_in, recorder, clock).run().await
     }
 }
