@@ -8,7 +8,8 @@
 //! the receiver is asleep. The queues have no bound of their own, because only a hub knows what may be left out:
 //! see [`Outboxes::is_caught_up`].
 //!
-//! In a quiet process every thread wakes for each message. In a busy one the hub leads a [`beat`] for them all.
+//! In a quiet process every thread wakes for each message. In one that writes to many links, the hub leads a [`beat`]
+//! for them all.
 
 mod beat;
 
@@ -38,7 +39,7 @@ const WAKE_EVERY: Duration = Duration::from_micros(500);
 const WAKE_BURST: u32 = 8;
 /// A hub that keeps waking does so this many times in its slowest worker's beat. Otherwise each packet would wake it.
 const HUB_TURNS_A_BEAT: u32 = 2;
-/// The hub leads a beat that is at least this long. A shorter one would save less than the waits for each other cost.
+/// The hub leads the beat while its writes earn a pause this long. With fewer links, the waits for each other cost more.
 const LED_FROM: Duration = Duration::from_millis(2);
 /// The steps of a beat after which the hub writes, each with the part of the beat for which it waits for a slow worker.
 const PATIENCE: [(Step, f32); 2] = [(Step::Called, 0.5), (Step::Resting, 0.75)];
@@ -59,7 +60,7 @@ pub trait Hub {
     fn flush(&mut self);
 
     /// The pause that its last writes have earned, and so the shortest beat that it can keep. A hub that leaves this at
-    /// zero, and whose workers set no beat, needs neither of the next two methods.
+    /// zero never leads, and needs neither of the next two methods.
     fn pause(&self) -> Duration {
         Duration::ZERO
     }
@@ -146,7 +147,7 @@ async fn serve<H: Hub>(
     let (mut began, mut had_work) = (Instant::now(), false);
     while !running.is_empty() {
         let length = outboxes.slowest_beat().max(hub.pause());
-        let is_led = had_work && length >= LED_FROM;
+        let is_led = had_work && hub.pause() >= LED_FROM;
         hub.cork(is_led);
         let pause = if is_led {
             (began + length).saturating_duration_since(Instant::now())
