@@ -41,7 +41,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 |---|---|---|
 | What a frame holds | [The definition of a frame](frame-definition.md), [exact cuts](exact-cuts.md), [partial resets](partial-resets.md), [limits and aiming columns](limits-and-columns.md), [views that depend on the viewer](views-of-the-viewer.md), [rooms in views](rooms-in-views.md), [broken views](broken-views.md) | [One way to make a frame](frames.md) (its pivots and ends), [rare seals](rare-seals.md) (its claims) |
 | Making frames | [Groups](groups.md), [groups for any query](groups-for-any-query.md), [what the country costs](country-cost.md), [what a nearest K costs](nearest-cost.md), [steady frames](steady-frames.md), [making frames cheap](frame-cost.md), [late streams](late-streams.md), [catching up](catching-up.md) | [Finding changes](finding-changes.md) (the first engine), [waiting for memory](gateway-cache.md) (its profile) |
-| Ticks and waits | [The watcher's turn](the-watchers-turn.md), [waits that follow the room](quiet-worlds.md), [sparse worlds](sparse-worlds.md), [ordinary play](ordinary-play.md), [needless closings](needless-closings.md), [idle channels](idle-channels.md), [batches of calls](batches-of-calls.md) | [One beat for a hub and its threads](one-beat.md) (not kept) |
+| Ticks and waits | [The watcher's turn](the-watchers-turn.md), [waits that follow the room](quiet-worlds.md), [sparse worlds](sparse-worlds.md), [ordinary play](ordinary-play.md), [needless closings](needless-closings.md), [idle channels](idle-channels.md), [batches of calls](batches-of-calls.md), [one beat for a hub and its threads](one-beat.md) | |
 | Overload | [Overloaded threads](overloaded-threads.md), [marching in groups](marching-in-groups.md), [marching armies](marching-armies.md), [dense crowds](dense-crowds.md), [late gateways](late-gateways.md), [one scheduler](gateway-scheduler.md), [the queue of logins](queue-of-logins.md), [room for logins](room-for-logins.md) | [The sweep and overload](overload.md) (the first controllers), [sharing a gateway among players](gateway-isolation.md) (its shares and refusals), [floods through an edge](floods.md) (its rations), [ending overload](ending-overload.md) (its shedding, in a world with regions) |
 | Memory and threads | [Budgets for mirrors](gateway-budgets.md), [far zones](far-zones.md), [a client's budgets](client-budgets.md), [several threads](gateway-threads.md) | |
 
@@ -91,7 +91,7 @@ Later runs supersede earlier ones. [reports](reports) has raw reports and charts
 | Where | The latest | Earlier ones, from the newest |
 |---|---|---|
 | One machine | [The runs of release 0.5](runs-of-release-0.5.md) | [One machine after the work on scale](runs-after-the-scale-work.md), [the main workload with groups](world-with-groups.md), [what all the fixes since release 0.3 cost](cost-of-all-the-fixes.md), [what the third set of fixes cost](cost-of-the-third-fixes.md), [what the second set of fixes cost](cost-of-the-second-fixes.md), [what exact cuts cost](cost-of-exact-cuts.md), [the final runs of release 0.3](final-runs.md), [figures of earlier commits](earlier-figures.md), [whole runs at capacity](capacity-runs.md), [what a release of fixes cost](cost-of-the-fixes.md), [why edges made gateways slower](gateway-regression.md), [edges' first benchmarks](edge-measurements.md), [ten minutes](ten-minutes.md), [the baseline](baseline.md) |
-| Many machines | [Where the time goes in the whole world](where-the-time-goes.md) | [Why 400,000 players overloaded their gateways](whole-world-limits.md), [weights, budgets and groups](budgets-on-machines.md), [the new placement](placement-on-machines.md), [the whole world over TLS](whole-world.md), [a call's stages and what grows](stages-and-growth.md), [the first runs with edges](scale-with-edges.md), [the largest runs](largest-runs.md), [every run before edges](scale-runs.md), [the climb to 400,000](scale.md) |
+| Many machines | [The faster gateways and edges, and the table of phases](speed-on-machines.md) | [Where the time went in release 0.5](where-the-time-goes.md), [Why 400,000 players overloaded their gateways](whole-world-limits.md), [weights, budgets and groups](budgets-on-machines.md), [the new placement](placement-on-machines.md), [the whole world over TLS](whole-world.md), [a call's stages and what grows](stages-and-growth.md), [the first runs with edges](scale-with-edges.md), [the largest runs](largest-runs.md), [every run before edges](scale-runs.md), [the climb to 400,000](scale.md) |
 | Faults on many machines | [Recovery on separate machines](recovery-at-scale.md) | [Real power cuts](real-power-cuts.md), [faults on separate machines](faults-on-machines.md) |
 
 ## Bugs

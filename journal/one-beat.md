@@ -1,6 +1,6 @@
 # One beat for a gateway's hub and threads
 
-**It is not in the product.** It gained 3 ms with many links on a calm machine, nothing on a starved one, and lost 6 with few links. [The patch](one-beat.patch) applies to `515b2597`. It passes Clippy, and the tests on real processes have not run with it.
+A hub with many links leads one beat for its threads. That gains 3 to 5 ms of the typical view and 5% of a gateway [on separate machines](speed-on-machines.md). With few links it lost 6 ms, so such a hub does not lead.
 
 ## The problem
 
@@ -13,7 +13,7 @@ While its writes earn a pause of 2 ms, which takes 16 links, the hub leads (`ser
 - The beat is the longer of that pause and the threads' own, so there are no more packets than before. It replaces the threads' guess of when the hub would next write.
 - The hub waits only for threads that were resting when the beat began, for half of a beat for their calls and three quarters for the rest.
 - A thread that has had no beat for two of them goes by its own clock. One with clients of its own counts its own beats for that.
-- The hub takes all waiting HTTP calls and reads both sets of links in each turn. Without the patch it takes one call, and then leaves the nodes' links unread.
+- The hub takes all waiting HTTP calls and reads both sets of links in each turn. It used to take one call, and then leave the nodes' links unread.
 
 ## The runs
 
@@ -31,17 +31,16 @@ These are `tuning` builds by turns, with the checker on, of `capacity.toml` and 
 | The beat | 66, 111 and 69, 127 and 69, 117 | 4.5, 4.9, 4.9 | 98, 101, 99 | 1%, 2%, 6% |
 
 **With few links the beat loses.** Only the last of those three pairs had equal hosts, and there it cost 6 ms, although it halved the hub's writes. Threads that are 80% busy miss the hub's writes, and the frames of all reach an edge at once, where they waited 6.4 ms in place of 3.5.
-We had expected it to pay on any busy gateway. The patch leads only where the hub would pause anyway, and has not run in that form.
+We had expected it to pay on any busy gateway. The hub now leads only where it would pause anyway.
 
-With many links it takes about 3 ms off the waits, where threads get their cores. Where they are denied them for a third of the time, a call that misses the hub's write waits for a whole beat, and the views are no better. That is nearer to the hosts of the whole world, so we did not keep it. 
-One round of 77,000 players on 18 machines had a p50 and p99 of 97 and 218 ms without the beat, and 89 and 187 with it, although its worst host then lost 41% of its time against 20%. But all three runs with the beat had 110 to 179 streams that stalled on a shard, and those without had 0, 0 and 16.
-**That is unexplained, and must be traced before the patch is used.** It may be the hosts' pauses. The hub waits for its threads for under 4 ms a beat, and we found no path in the code on which it leaves a link unread for longer than two beats.
+With many links it takes about 3 ms off the waits, where threads get their cores. Where they are denied them for a third of the time, a call that misses the hub's write waits for a whole beat, and the views are no better. So we first left it out, and let separate machines decide.
+There the median was lower with the beat in all three pairs of 77,000 players, and in both runs of 400,000. The p99 showed no clear difference. All three of the smaller runs with it had over 100 streams that stalled on a shard, which made us suspect it. At full size there were as many without it.
 
 Two of the six runs with few links broke a promise, one with the beat and one without, and their reports were not kept. One with 32 edges and no beat broke S3. Both builds had [second turns](the-watchers-turn.md#second-turns) that could list a client twice, and a group then sent it the same changes again. That has since been fixed. We take it for the cause, and these runs have not been repeated.
 
 With the edges' former fixed window, the beat cost one full edge 15% of its frames in three pairs, since a window then went round once in two beats.
 
-`peak_faults.toml --host-cores 3`, cut to 3,000 players and 62 s and with a tick of 72 ms so that hubs led throughout, kept every promise through its four faults. The simulator has no drivers.
+`peak_faults.toml --host-cores 3`, cut to 3,000 players and 62 s and with a tick of 72 ms so that hubs led throughout, kept every promise through its four faults. So did 400,000 players through theirs. The simulator has no drivers, and no test on real processes has enough links for a hub to lead, so only the beat's own unit test runs in CI.
 
 ## The edge's hub
 

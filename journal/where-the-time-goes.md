@@ -1,5 +1,7 @@
 # Where the time goes in the whole world
 
+These are the runs of release 0.5. [A later entry](speed-on-machines.md) has the present table.
+
 ## The questions
 
 [The last run](whole-world-limits.md) of 400,000 players failed, and its records could not say why. One machine holds a twenty-fifth of that world, with neither its 90 nodes nor its hosts of different speeds.
