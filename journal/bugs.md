@@ -585,6 +585,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [reports-2](bugs/reports-2-full-bucket-cannot-be-pruned.md) | A bucket that reaches its quota can never be pruned | open |
 | [reports-9](bugs/reports-9-unanswered-upload-stops-the-backup.md) | One unanswered upload stopped the backup's moments for minutes | fixed |
 | [season-11](bugs/season-11-world-waits-after-a-weekend.md) | A world that was off for a weekend does not start | open |
+| [x-accepted-time-is-forgotten](bugs/x-accepted-time-is-forgotten.md) | A crash just after `accept-time` made the world wait for it again | fixed |
 | [sockets-2](bugs/sockets-2-failed-fetch-waits-ten-minutes.md) | A gateway whose first request to its provider fails stays unready for ten minutes | fixed |
 | [sockets-3](bugs/sockets-3-queued-guest-blocks-other-connects.md) | A new guest in the queue of logins blocks every other `connect` of its device | fixed |
 | [trails-10](bugs/trails-10-waiting-replies-block-the-way-round.md) | Replies that wait for a fix keep other players' messages from going round a stopped home | open |

@@ -57,7 +57,6 @@ These were measured on earlier code, and not since.
 ## After the work on speed
 
 - On separate machines, the present code tells [a hundred times as many streams of stalls](speed-on-machines.md) as release 0.5 did on the same hosts. No promise broke, and the cause is not traced.
-- `a_move_that_release_0_5_began_is_finished` failed once at a load average of 430. `accept-time` had succeeded, and node 1 still would not write by its clock.
 - Twin clients on two gateways differed in one to three changes in each of three runs, with equal results. Their tester, a model, took those for rows in transit, and did not trace them.
 - No tester has tried large owners that cross within groups, cuts of history or a new signing secret under resting streams, gateways of several threads, or saturated edges.
 - The [mended restores](bugs/cairn-1-mend-keeps-the-stale-copy.md), [the second rule for hidden columns](bugs/wicket-2-row-gives-a-hidden-column-away.md) and [the weights of late crowds](bugs/x-crowd-cliff.md) have had no tester.

@@ -13,7 +13,7 @@ use crate::rounds::Rounds;
 use crate::scheduler::{Scheduler, Work};
 use crate::search::Search;
 use crate::shared::Shared;
-use crate::time::{Home, Time};
+use crate::time::{DOWNTIME_MAX, Home, Time};
 use crate::trust::Trust;
 use crate::writes::Writes;
 use rand::rngs::SmallRng;
@@ -218,7 +218,9 @@ impl NodeContext {
             let before = std::mem::replace(&mut self.trust.record.confirmed_time, time);
             // A step and its end are stored at once, even on a disk that is nearly full.
             let is_step = |time: &Timestamp| [CLOCK_STEPPED, CLOCK_SUSPECT].contains(time);
-            if time.filter(is_step) != before.filter(is_step) {
+            // So is the end of a long time off, or a crash would make the operator accept it again.
+            let has_leapt = time.zip(before).is_some_and(|(time, before)| time > before + DOWNTIME_MAX);
+            if time.filter(is_step) != before.filter(is_step) || has_leapt {
                 self.trust.store(&mut self.writes);
             }
             self.peers.badge.time = self.time.signal();

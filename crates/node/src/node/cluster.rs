@@ -391,6 +391,9 @@ impl Node {
             }
             Order::AcceptTime => {
                 let accepted = self.context.with_time(Time::accept).then_some(self.context.wall);
+                if accepted.is_some() {
+                    self.context.review_time();
+                }
                 Response::Clock { accepted, doubt: self.context.time.doubt() }
             }
             Order::Backup(order) => self.on_backup_order(order),

@@ -30,6 +30,7 @@ mod tests;
 mod undated;
 
 pub use jury::Home;
+pub use own_clock::DOWNTIME_MAX;
 pub use undated::Undated;
 
 use crate::rounds::Beat;

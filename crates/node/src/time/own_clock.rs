@@ -8,7 +8,7 @@ use zonedb_model::clocks::{CLOCKS_AGREE_WITHIN, Offset};
 use zonedb_model::{Moment, Timestamp};
 
 /// A node starts as stepped if its clock is further than this beyond its last confirmed time.
-const DOWNTIME_MAX: Duration = Duration::from_secs(86_400);
+pub const DOWNTIME_MAX: Duration = Duration::from_secs(86_400);
 /// Small corrections add up to no step while they stay within one part in so many of the time that passes. That is 500 parts
 /// in a million, the most drift that NTP corrects.
 const DRIFT_DIVISOR: u32 = 2000;

@@ -504,6 +504,24 @@ fn nodes_whose_clocks_step_while_most_others_go_down_wait_for_them() {
     }
 }
 
+/// Bug x-accepted-time-is-forgotten.
+#[test]
+fn a_time_that_was_accepted_after_days_off_outlasts_a_crash() {
+    let mut rig = ticking_on(3, 3);
+    write_on_time(&mut rig, 12_000);
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    rig.hosts.iter_mut().for_each(|host| host.clock_error += 48 * HOUR);
+    (0..3).for_each(|host| rig.restart(host));
+    rig.run(ms(2000));
+    assert!((0..3).all(|host| doubt(&mut rig, host).is_some()));
+    rig.accept_time();
+    rig.run(ms(20));
+    rig.hosts.iter_mut().for_each(|host| host.crash());
+    (0..3).for_each(|host| rig.restart(host));
+    rig.run(ms(2000));
+    assert!((0..3).all(|host| doubt(&mut rig, host).is_none()));
+}
+
 /// Bugs hooks-1680, hooks-2021 and hooks-2022. The node cannot tell its miscount from a stale clock on the other machine.
 #[test]
 fn a_node_that_wakes_with_a_wrong_clock_and_hears_one_machine_writes_only_once_it_is_corrected() {
