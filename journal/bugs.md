@@ -753,6 +753,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-paused-edge-outwaits-its-hold](bugs/x-paused-edge-outwaits-its-hold.md) | An edge that had been paused closed the players of a hung gateway thread | fixed |
 | [x-cut-before-five-seconds](bugs/x-cut-before-five-seconds.md) | A client that had been handed over could be cut after four seconds | fixed |
 | [x-scale](bugs/x-scale.md) | Most workloads miss their bounds on latency | open |
+| [x-full-gateways-are-slower](bugs/x-full-gateways-are-slower.md) | Where gateways are full, the view's p99 is a tenth higher than in release 0.5 | open |
 | [W11](bugs/W11.md) | A reply that throws leaves the two sides of an exchange at odds | fixed |
 | [proof-3](bugs/proof-3-old-search-cuts-the-next-short.md) | A search for history gave up before it had asked every replica | fixed |
 | [proof-4](bugs/proof-4-fast-row-gets-calls-refused.md) | Calls were refused while their row kept crossing borders | fixed |

@@ -234,3 +234,23 @@ These are µs of processor time for each player-second, in the `capacity` run at
 | Nodes, three replicas | 127 | 62 | 21, estimated | 6 times |
 
 At `d9ae5b76`, 100,000 players' egress was priced at $20,600 a month, and at `23e19fe7` at $45,700.
+
+## Release 0.5
+
+All figures are of the shipped build of `2ddc557b`, which is optimized with a profile. Times are in milliseconds, with one figure for each run. *View* is from a call to a watcher's frame, and *ack* to its answer.
+No run broke a promise. A dagger (†) marks a run in which the host withheld 11 to 24% of all processor time. In the others it withheld under 1%.
+
+| Workload and options | Players | Server cores | View p50 | View p99 | Ack p99 | Calls that failed, % | kbit/s a player | Bounds met |
+|---|---|--:|---|---|---|---|---|---|
+| `world --gateways 9` | 30,000 | 12 | 52, 53, 81† | **101, 109, 814†** | 24, 26, 393† | 0, 0, 0.26† | 12.1, 12.1, 11.6† | 11, 11, 6† of 14 |
+| `capacity --scale 0.75 --gateways 8 --edges 5` | 36,000, over TLS | 12 | 80, 90, 241† | 177, 204, 690† | 33, 38, 245† | 0, 0, 0.28† | 11.7, 11.3, 9.9† | 10, 9, 7† of 15 |
+| `quiet` | 1,000 | 8 | 4.1, 4.3, 5.2 | 7.2, 7.9, 9.5 | 3.7, 4.3, 5.3 | 0, 0, 0 | 16.6, 16.6, 16.6 | 5, 5, 5 of 5 |
+| `quiet --scale 0.1` | 100 | 8 | 3.7, 4.7 | 7.4, 9.0 | 2.7, 3.8 | 0, 0 | 4.6, 4.6 | 4, 4 of 5 |
+| `storm_tls` | 50,100, over TLS | 16 | 64 | 2,370 | 1,777 | 0.0004 | 16.8 | 7 of 9 |
+| `peak_faults` | 20,000, over TLS | 20 | 108† | 833† | 382† | 0.024† | 13.9† | 5† of 13 |
+| `login_wave` | 30,016, over TLS | 13 | 66 | 21,332 | 20,562 | 0.0002 | 12.2 | 5 of 9 |
+| `action` | 10,000, over TLS | 14 | 92 | 2,150 | 381 | 9.6 | 50 | 3 of 14 |
+| `three_armies` | 42,000 | 15 | 85 | 7,492 | 340 | 17 | 10.3 | 2 of 20 |
+
+**A plain build has a view p99 of 122, 134 and 128 ms in `world`.** By turns with it, a plain build of release 0.4 had 153, 183 and 255. The step from there to the table's figures is the build's.
+In `capacity` that release had 924, 647 and 713, so the difference is that of code and build together.

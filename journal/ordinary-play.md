@@ -33,7 +33,7 @@ It also has the changes to [closings](needless-closings.md), to followed rows, t
 | `capacity --scale 0.6`, before | 487 | 1,292 | 6.3 | 69 | 173 | 97 | 11.0 |
 
 `capacity` was overloaded on those cores, and cost 10.7 µs a frame in another run. So the aim is about 21 through edges, which all five now meet. A gateway with clients of its own does an edge's work too, and `capacity`'s two together cost 28 to 38.
-**The worse tails of `friends`, `dungeons` and `herds` are unproven either way.** Their answers' p99 rose as much, and so did the way from the gateway to the bot, which points at starved edges and bots. They need a run on a quiet machine.
+**The worse tails of `friends`, `dungeons` and `herds` are unproven either way.** Their answers' p99 rose as much, and so did the way from the gateway to the bot, which points at starved edges and bots. [Later runs on a quiet machine](runs-after-the-speed-work.md#ordinary-play) show shorter tails than in release 0.5.
 
 ## Where a thin world's time went
 
