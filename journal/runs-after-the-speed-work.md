@@ -2,7 +2,7 @@
 
 **Ordinary play and marching crowds are faster than in release 0.5. The main job on full gateways is about a tenth slower.**
 
-Both builds are the shipped ones, guided by a profile, and the same bench played both with the checker on. *New* is `3c01658b` with the hub's beat, so it lacks [the later weights of late crowds](bugs/x-crowd-cliff.md) and five small fixes. No run broke a promise. Times are in milliseconds.
+Both builds are the shipped ones, guided by a profile, and the same bench played both with the checker on. *New* is `3c01658b` with the hub's beat, so it lacks [the later weights of late crowds](bugs/x-crowd-cliff.md) and five small fixes. No run of the new build broke a promise. Times are in milliseconds.
 
 ## The main job
 
@@ -20,19 +20,34 @@ These ran by turns on a machine of 32 cores that did nothing else. A dagger (†
 The aims were all 14 bounds of `world` and a p99 of 130 in `capacity`. Both are missed, and [both workloads are slower than before](bugs/x-full-gateways-are-slower.md).
 Each change had been measured against `3770dccc`, in plain builds at a smaller scale. That commit has the first bug fixes of release 0.6, whose cost nobody had measured. Comparing with release 0.5 only at the end was our mistake.
 
+## Overloads
+
+These ran by turns in the same way. The host withheld 3% in release 0.5's first run of `three_armies`, and 2% in its second of `action`.
+
+| | Build | Calls that failed, % | View p50 | View p99 | Resets | Promises |
+|---|---|---|---|---|---|---|
+| `three_armies` | 0.5 | 29, 22, 24 | 160, 99, 127 | 9,716, 9,028, 10,412 | 18,683, 14,017, 14,159 | L1 and S5 broke in the first |
+| | New | **1.97, 2.25, 4.12** | 104, 116, 129 | 1,697, 1,701, 2,247 | 106, 802, 782 | Held |
+| `action --gateways 9 --edges 5` | 0.5 | 1.4, 4.8, 1.8 | 85, 95, 88 | 443, 1,332, 449 | 0, 110, 72 | Held |
+| | New | **3.3, 0.9, 1.4** | 96, 93, 86 | 857, 394, 451 | 0, 0, 0 | Held |
+
+The aims were under 2% and under 0.1%. The first was met in one run of three. `action` is no better than before: the step from the 9.6% that was last reported comes with a fourth gateway, in both releases.
+
 ## Ordinary play
 
-Each figure is **one run,** on 16 cores beside another of these workloads, through edges. Release 0.5 comes first. It lost 2% to its host in the first two rows.
+Each figure is **one run,** on 16 cores beside another of these workloads, through edges. Release 0.5 comes first. It lost 2% to its host in `dungeons` and the first run of `friends`.
 
 | | View p50 | View p99 | Gateways' µs a player-second | For a frame | Bounds met |
 |---|--:|--:|--:|--:|--:|
 | `friends` | 50, 39 | 100, 70 | 345, 223 | 27.6, 14.7 | 9, 10 of 10 |
+| `friends` again | 38, 38 | 90, 70 | 323, 229 | 22.1, 14.9 | 10, 10 of 10 |
+| `bazaar` | 16, 16 | 43, 41 | 61, 54 | 8.0, 7.0 | 10, 10 of 10 |
 | `dungeons` | 33, 28 | 72, 61 | 109, 104 | 8.9, 7.9 | 9, 9 of 9 |
 | `outback` | 22, 21 | 68, 42 | 153, 125 | 20.7, 15.8 | 8, 8 of 8 |
 | `herds` | 42, 37 | 87, 70 | 85, 100 | 7.0, 7.5 | 9, 9 of 9 |
 
-`capacity` now costs gateways 6.9 µs a frame. So `friends` and `outback` are at 2.1 and 2.3 times that, and narrowly miss the aim of twice. The other machine's `capacity` is the yardstick here, so those ratios are rough.
+On that machine `capacity` costs gateways 6.5 µs a frame. So `friends` and `outback` are at 2.3 and 2.4 times that, and miss the aim of twice. Both have short ticks and small groups.
 
 ## Not measured
 
-`hot_zone` still has no figure for the shipped build, and the workloads of ordinary play have not run in it with direct clients. [Plain builds](marching-in-groups.md) fail 3.4 to 5.9% of the calls of `three_armies`, and [6 to 18%](edges-pace.md) of those of `action`.
+`hot_zone` still has no figure for the shipped build, and the workloads of ordinary play have not run in it with direct clients.

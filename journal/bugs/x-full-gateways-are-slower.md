@@ -9,11 +9,23 @@ In [runs by turns](../runs-after-the-speed-work.md), `world.toml` had a p99 of 1
 
 ## Cause
 
-Not settled. In `world.toml` gateways cost 9% more for 4% more frames.
+Not settled. In `world.toml` gateways cost 9% more for 4% more frames. These are single runs of 25 s on another machine, with [a patch of switches](../full-gateways-switches.patch) for `81da6579`.
+
+| Switched off | `world`, p50 and p99 in ms | `capacity` |
+|---|---|---|
+| Nothing | 48, 114 | 78, 162 |
+| Second turns | 49, 112 | |
+| The lower ceiling of the tick | 51, 110 | |
+| Both | 52, 113 and 52, 121 | |
+| The edges' growing window | | 68, 152 |
+| That, the edges' pace and second turns | | 69, 157 |
+| Release 0.5 | 51, 111 | |
+
+So no switch explains `world`, where the gap is within these runs' noise. In `capacity` the growing window seems to cost 10 ms.
 
 ## A fix to try
 
-Switch off second turns, the lower ceiling of the tick, the growing window and the edges' pace, one at a time. [This patch](../full-gateways-switches.patch) has those switches, and applies to `81da6579`. Measure `3770dccc` too, which has none of them.
+Let a window grow only as far as its gateway's round trip needs, since a full edge that is near gains nothing from it. For `world`, measure `3770dccc` in the shipped build, and spread the players of the fullest thread.
 
 ## Test
 
