@@ -34,7 +34,7 @@ The first is `whole_world.toml` shortened to 150 s, with its faults. The others 
 - **The hub's beat** seems to gain 10 ms of the median and 5% of a gateway. But half of that difference is in the nodes' phases, and the two runs with it had less stolen. So we credit it with 3 to 5 ms.
 - The build without the beat used the other's profile, which does not cover the few functions that differ.
 - Through the faults, the slowest of 50,000 resumes took 1.0 s, and nobody was reset. The country's p99.9 at the loss of a gateway was 1.3 s, against a bound of 0.8.
-- **Far more streams were told of stalls than in release 0.5,** with and without the beat. The worst hosts were worse in those runs, but the same shows below. It is not traced.
+- **Far more streams were told of stalls than in release 0.5,** with and without the beat. The worst hosts were worse in those runs, but the same shows below. [One cause](bugs/x-stalls-in-calm-play.md) has since been found and fixed.
 
 ### The table
 

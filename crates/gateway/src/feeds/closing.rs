@@ -1,7 +1,8 @@
 //! Decides when a zone is asked to close its time, and whether it is late in doing so.
 //!
 //! All the streams of a thread share one request at a time, for the latest stamp that any of them wants. A zone is
-//! *late* while its mirror lacks a stamp that was wanted a second ago, whether its writer or its feed is at fault.
+//! *late* while its mirror lacks a stamp that was wanted a second ago, whether its writer or its feed is at fault. Only a
+//! stamp that the zone is asked for counts, since a quiet zone never reaches any other.
 //!
 //! A *brisk* zone commits so often that it soon passes any stamp by itself. It is asked only if it has failed to.
 
@@ -56,7 +57,10 @@ impl Closer {
     pub fn want(&mut self, now: Moment, stamp: Stamp, head: Stamp, pace: ClosingPace) -> Option<Moment> {
         let gap = pace.gap;
         self.wanted = self.wanted.max(stamp);
-        self.timed = self.timed.filter(|(timed, _)| head < *timed).or(Some((stamp, now)));
+        // While a request is under way no other is made, and that one may be all that the stream needs.
+        let asked = self.asked.map(|(asked, _)| asked).filter(|asked| head < *asked);
+        let owed = asked.map_or(stamp, |asked| asked.min(stamp));
+        self.timed = self.timed.filter(|(timed, _)| head < *timed).or(Some((owed, now)));
         let due = match (self.asked, &self.reply) {
             (Some((asked, _)), Reply::Awaited) if head < asked => return None,
             // Asking again does not make a feed any faster.
@@ -99,7 +103,8 @@ impl Closer {
         }
         self.expected = position.map(|position| (now, position));
         if let Some((stamp, _)) = self.timed.take_if(|(_, since)| now - *since >= STALLED_AFTER) {
-            (self.overdue, self.timed) = (stamp, (stamp < self.wanted).then_some((self.wanted, now)));
+            let next = self.asked.filter(|(asked, _)| stamp < *asked).map(|(asked, _)| (asked, now));
+            (self.overdue, self.timed) = (stamp, next);
         }
     }
 
