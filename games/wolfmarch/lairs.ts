@@ -30,7 +30,8 @@ export const open = request({}, (ctx) => {
   return ctx.key;
 }).replied((ctx, _, key) => {
   if (key !== (me(ctx).guild ?? ctx.key)) ctx.reject("you have left that party");
-  ctx.update(player, ctx.key, { at: { in: key, x: 3, y: LAIR.height / 2 }, goal: null });
+  const y = LAIR.height * (0.2 + 0.6 * ctx.random());
+  ctx.update(player, ctx.key, { at: { in: key, x: 3, y }, goal: null });
 });
 
 /** For a run in a lair's zone, after one of its wolves has died. */

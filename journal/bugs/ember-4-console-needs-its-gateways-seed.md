@@ -1,6 +1,6 @@
 # ember-4: The console's first opening needs the node that its gateway joined
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -9,12 +9,16 @@ It was found on real processes by an independent tester of healing (a model). A 
 
 ## Cause
 
-By reading: `Console::operator` makes its `Operator` at the first request, from the seeds alone.
+`Console::operator` made its `Operator` at the first request, from the seeds alone.
 
-## A fix to try
+## Fix
 
-Give it the addresses of the gateway's map too. No fix has been tried, for lack of time.
+The gateway's hub keeps a copy of the map for the console whenever the nodes change, and the console's `Operator` begins with that. One that was made before the gateway had a map is replaced.
 
 ## Test
 
-[`ember/4_console_needs_its_gateways_seed.py`](../../testing/known-bugs/ember/4_console_needs_its_gateways_seed.py) is expected to fail.
+`it_first_opens_while_the_only_node_that_its_gateway_joined_hangs` in the cluster tests' `console`.
+
+## Cost
+
+One more copy of the map in each gateway process.

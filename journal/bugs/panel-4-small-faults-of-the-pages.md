@@ -1,6 +1,6 @@
 # panel-4: The console and the example games have small faults of display
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -16,10 +16,12 @@ An independent tester of the console and the example games (a model) found it in
 
 Each is a slip of its own page.
 
-## A fix to try
+## Fix
 
-Mend them one by one.
+- Driftmere stacks a player's lines. The console still shows them as base64, as it does every column of bytes.
+- Wolfmarch spreads a party along the lair's door, says when a player is back in the town, and checks a price before it calls. Its panels end above the footer.
+- The console wraps its rows on a narrow screen, and labels only the zones that have room for it. It lists no events as tables, shows the rows inside a room, and scrolls a long error within its cell.
 
 ## Test
 
-None. They are matters of layout, and were judged by eye.
+`lists no event as a table, and shows what is inside a room` and `fits a phone` in `clients/typescript/test/console.test.ts`, and the lair's test in `wolfmarch.test.ts`. The rest has no test.

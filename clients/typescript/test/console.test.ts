@@ -98,7 +98,14 @@ test("the console", async (t) => {
 const MARKUP = "<img src=x onerror=alert(1)>";
 const LORE = `${MARKUP}  ${"long ".repeat(60)}${"x".repeat(300)}`;
 const WORLD = `
-import { call, everyRow, handler, onConnect, shared, t, table } from "zonedb";
+import { call, event, everyRow, handler, onConnect, room, shared, t, table } from "zonedb";
+export const cry = event({ at: t.position() });
+export const cave = room({ id: t.key() }).size(10, 10);
+export const bat = table({ id: t.key(), at: t.position().orIn(cave) });
+export const dig = call(cave, { id: t.key() }, (ctx) => {
+  ctx.insert(cave, { id: ctx.key });
+  ctx.insert(bat, { at: { in: ctx.key, x: 1, y: 1 } });
+}).addressedTo("id");
 export const player = table({ id: t.key(), at: t.position() });
 export const hero = table({ id: t.key(), at: t.position(), name: t.string().indexed(), level: t.u32().indexed() });
 export const relic = table({ id: t.key(), at: t.owner(hero), name: t.string() });
@@ -289,6 +296,25 @@ test("the console of a live world", async (t) => {
       process.kill(pid, "SIGCONT");
     }
     await isHealthy();
+  });
+
+  // Bug panel-4.
+  await t.test("lists no event as a table, and shows what is inside a room", async () => {
+    assert.ok(!(await tab.locator("#table option").allTextContents()).includes("cry"));
+    await (await dev.player()).call("dig", { id: 77 });
+    await tab.selectOption("#search-table", "cave");
+    await tab.fill("#search input", "77");
+    await tab.click("#search .row button");
+    await shows("#found", "It holds 1 of bat");
+  });
+
+  await t.test("fits a phone", async () => {
+    const size = tab.viewportSize()!;
+    await tab.setViewportSize({ width: 375, height: 700 });
+    await screenshot(tab, "console-phone");
+    assert.ok(await tab.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+    assert.ok((await tab.locator("#search input").boundingBox())!.width >= 150);
+    await tab.setViewportSize(size);
   });
 
   await t.test("keeps a selected key while the rows around it change", async () => {

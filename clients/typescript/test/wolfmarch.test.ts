@@ -133,6 +133,7 @@ test("a party clears its lair in two tabs, and is returned to the town", async (
   for (const tab of [ada, bob]) await line(tab, "lair", "In the lair").waitFor();
   await line(bob, "neighbours", "Ada").waitFor({ state: "detached" });
   for (const tab of [ada, bob]) await press(tab, "lair", "In the lair", "Leave");
+  await bob.locator("#notice", { hasText: "back in the town" }).waitFor();
 
   await submit(ada, "found", "Night Watch");
   await press(ada, "neighbours", "Bob", "Invite");

@@ -56,6 +56,11 @@ struct Known {
 impl Hub {
     /// Without a `cluster`, it takes that of the first map that it gets.
     pub fn start(config: Config, cluster: Option<HistoryId>) -> Self {
+        Self::start_knowing(config, cluster, None)
+    }
+
+    /// It asks the nodes of this `map` too, which may be old.
+    pub fn start_knowing(config: Config, cluster: Option<HistoryId>, map: Option<Map>) -> Self {
         let seeds: Arc<[String]> = config.seeds.as_slice().into();
         let mut net = Net::new(config);
         if let Some(cluster) = cluster {
@@ -63,14 +68,15 @@ impl Hub {
         }
         let (outgoing, inbox) = mpsc::channel(OUTGOING_MAX);
         let (news, known) = watch::channel(Known::default());
-        let task = Task {
+        let mut task = Task {
             net,
             seeds: seeds.clone(),
             foreign: ForeignAddresses::default(),
             news,
-            map: None,
+            map,
             waiting: FastMap::default(),
         };
+        task.announce_map();
         tokio::spawn(task.run(inbox));
         Self { seeds, outgoing, known, last_ticket: Arc::default(), hung: Arc::default() }
     }
@@ -235,6 +241,13 @@ impl Task {
         }
     }
 
+    fn announce_map(&mut self) {
+        if let Some(map) = &self.map {
+            self.net.set_map(map);
+            self.news.send_modify(|known| known.map = Some(Arc::new(map.clone())));
+        }
+    }
+
     /// The seeds are dialled whatever a node says, since the operator has named them.
     fn avoid_foreign_addresses(&mut self) {
         let foreign = self.foreign.on_map(self.map.as_ref().map_or(0, |map| map.version));
@@ -259,11 +272,8 @@ impl Task {
                 });
             }
             Message::Map(update) => {
-                if Map::update(&mut self.map, update)
-                    && let Some(map) = &self.map
-                {
-                    self.net.set_map(map);
-                    self.news.send_modify(|known| known.map = Some(Arc::new(map.clone())));
+                if Map::update(&mut self.map, update) {
+                    self.announce_map();
                 }
                 return self.avoid_foreign_addresses();
             }

@@ -71,6 +71,13 @@ impl Operator {
     }
 
     pub fn with_config(config: Config) -> Self {
-        Self { hub: Hub::start(config.clone(), None), config }
+        Self::from((config, None))
+    }
+}
+
+/// With a map, which may be old, it needs none of its seeds.
+impl From<(Config, Option<zonedb_format::map::Map>)> for Operator {
+    fn from((config, map): (Config, Option<zonedb_format::map::Map>)) -> Self {
+        Self { hub: Hub::start_knowing(config.clone(), None, map), config }
     }
 }

@@ -68,7 +68,7 @@ export interface Found {
   /** A shared row is in none. */
   zone: number | null;
   position: number;
-  tables: (Pick<Rows, "columns" | "rows"> & { name: string })[];
+  tables: (Pick<Rows, "columns" | "rows"> & { name: string; are_inside: boolean })[];
 }
 
 /** Rows that have a value in an indexed column. */

@@ -6,7 +6,7 @@ import type { Status } from "./api.js";
 /** None is red, which is for a zone with no writer. */
 const HUES = [172, 252, 38, 208, 300, 96];
 /** Zones smaller than this many pixels have no room for words. */
-const LABELLED_SIDE = 70;
+const LABELLED_SIDE = 110;
 
 export function hueOf(status: Status, node: number): number {
   const index = status.nodes.findIndex(({ id }) => id === node);

@@ -36,7 +36,10 @@ async function byKey(name: string, key: string): Promise<HTMLElement[]> {
   return [
     make("p", `${place} at position ${position}, as of ${new Date().toLocaleTimeString()}`),
     tableOf(row),
-    ...owned.flatMap((part) => [make("p", `It owns ${part.rows.length} of ${part.name}`), tableOf(part)]),
+    ...owned.flatMap((part) => [
+      make("p", `It ${part.are_inside ? "holds" : "owns"} ${part.rows.length} of ${part.name}`),
+      tableOf(part),
+    ]),
   ];
 }
 

@@ -104,15 +104,17 @@ function figure(pen: Pen, key: Key, hp: number, mine: boolean): void {
   health(pen, hp, 18);
 }
 
-function bubble(pen: Pen, text: string): void {
+/** It stands above those of its speaker's `later` lines. */
+function bubble(pen: Pen, text: string, later: number): void {
+  const top = -72 - 30 * later;
   pen.font = `13px ${FONT}`;
   const width = pen.measureText(text).width + 20;
   pen.fillStyle = "#f1f5f9";
   pen.beginPath();
-  pen.roundRect(-width / 2, -72, width, 26, 9);
+  pen.roundRect(-width / 2, top, width, 26, 9);
   pen.fill();
-  polygon(pen, "#f1f5f9", [-5, -47], [5, -47], [0, -41]);
-  label(pen, text, 0, -54, "#0b101b", pen.font);
+  if (!later) polygon(pen, "#f1f5f9", [-5, -47], [5, -47], [0, -41]);
+  label(pen, text, 0, top + 18, "#0b101b", pen.font);
 }
 
 export class Scene {
@@ -170,9 +172,12 @@ export class Scene {
     for (const { at, hp } of view.rows("npc").values()) this.at(at, () => wisp(pen, hp));
     for (const { id, hp } of view.rows("player").values())
       this.at(this.drawn.get(id)!, () => figure(pen, id, hp, id === db.me));
-    for (const { at, from, payload } of view.rows("chat").values()) {
+    const linesOf = new Map<Key, number>();
+    for (const { at, from, payload } of [...view.rows("chat").values()].reverse()) {
+      const later = linesOf.get(from) ?? 0;
+      linesOf.set(from, later + 1);
       this.at(this.drawn.get(from) ?? at, () =>
-        bubble(pen, new TextDecoder().decode(payload.subarray(0, 240))),
+        bubble(pen, new TextDecoder().decode(payload.subarray(0, 240)), later),
       );
     }
     this.drawMist();

@@ -57,7 +57,12 @@ onSubmit("rename", (name) => db.call("rename", { name }));
 onSubmit("found", (name) => db.call("found", { name }));
 onSubmit("say", (text) => db.call("say", { text }));
 
-const price = () => element<HTMLInputElement>("price").valueAsNumber;
+function price(): number {
+  const input = element<HTMLInputElement>("price");
+  if (!input.checkValidity()) throw new Error("a price is a whole number of gold, from 0 to four billion");
+  return input.valueAsNumber;
+}
+
 const kindName = (kind: Key) => catalogue.rows("itemKind").get(kind)?.name ?? "something";
 const myGuild = () => hall.rows("guild").get(me()?.guild ?? -1);
 const leads = () => myGuild()?.members[0] === db.me;
@@ -73,8 +78,9 @@ function showBag(): void {
     const damage = catalogue.rows("itemKind").get(kind)?.damage;
     const terms = () => ({ gives: { gold: 0, items: [{ id, kind }] }, wants: { gold: price(), items: [] } });
     const buttons = {
-      Sell: () => db.call("sell", { item: id, price: price() }),
-      [`Offer to ${to?.name ?? "stranger"}`]: !!to && (() => db.call("propose", { to: to.id, ...terms() })),
+      Sell: async () => db.call("sell", { item: id, price: price() }),
+      [`Offer to ${to?.name ?? "stranger"}`]:
+        !!to && (async () => db.call("propose", { to: to.id, ...terms() })),
     };
     const text = kindName(kind) + (damage ? ` (${damage} damage)` : "") + (inEscrow ? ", being traded" : "");
     return { key: id, text, buttons: inEscrow ? {} : buttons };
@@ -163,8 +169,11 @@ function showGuild(): void {
   showList("chat", lines.reverse());
 }
 
+let wasInside = false;
 function showLair(): void {
   const isInside = me()?.at.in !== undefined;
+  if (wasInside && !isInside && me()) notice(new Error("You are back in the town."));
+  wasInside = isInside;
   const text = isInside ? "In the lair" : `A lair for ${myGuild()?.name ?? "you alone"}`;
   const buttons = {
     Enter: !isInside && (() => db.call("delve")),

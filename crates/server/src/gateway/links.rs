@@ -10,7 +10,8 @@ use crate::workers::{self, Outboxes, Step};
 use futures_util::FutureExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use zonedb_format::map::Map;
 use zonedb_format::request::Reply;
 use zonedb_format::{Message, Peer};
 use zonedb_gateway::ConnectionId;
@@ -68,6 +69,8 @@ pub struct Links {
     net: Net,
     edges: Network,
     http_calls: mpsc::Receiver<Box<http_calls::Request>>,
+    /// For the console. It has a new map whenever the nodes have changed.
+    node_news: watch::Sender<Option<Map>>,
     events: Vec<Event>,
     map_version: u64,
     stop: Stop,
@@ -83,7 +86,7 @@ impl Links {
     pub fn new(
         threads: usize,
         (mut net, edges): (Net, Network),
-        http_calls: mpsc::Receiver<Box<http_calls::Request>>,
+        (http_calls, node_news): (mpsc::Receiver<Box<http_calls::Request>>, watch::Sender<Option<Map>>),
         stop: Stop,
         switches: Switches,
         metrics: Metrics,
@@ -95,6 +98,7 @@ impl Links {
             net,
             edges,
             http_calls,
+            node_news,
             events: Vec::new(),
             map_version: 0,
             stop,
@@ -128,6 +132,9 @@ impl Links {
         if let Some(map) = self.hub.map().filter(|map| map.version != self.map_version) {
             self.map_version = map.version;
             self.net.set_map(map);
+            if self.node_news.borrow().as_ref().is_none_or(|told| told.nodes != map.nodes) {
+                self.node_news.send_replace(Some(map.clone()));
+            }
         }
         if let Some(version) = self.net.cluster_version() {
             self.edges.net.raise_cluster_version(version);

@@ -155,12 +155,14 @@ pub async fn run(args: Args) -> Result<()> {
     }
     follow_secrets(access, edge_secret, (edge_address, is_public), authenticator, &monitor)?;
     let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
+    let (node_news, known_nodes) = tokio::sync::watch::channel(None);
     let routes = |url: &str| {
         let is_local = public_address.is_none() && args.metrics.is_none();
         monitoring::routes(&monitor, &args.access, is_local).merge(call_route).merge(crate::site::routes(
             args.site,
             &args.access,
             url,
+            known_nodes,
         ))
     };
     let (listener, inlets) = Listener::start(args.sockets, threads, &ticket_secret(secret), routes)?;
@@ -205,8 +207,15 @@ pub async fn run(args: Args) -> Result<()> {
     tracing::info!(%address, url, edges = config.edge_address, %id, threads, "the gateway is listening");
     let _ = writeln!(std::io::stdout(), "listening on {url}");
     // Only now, because with --testing the process ends as soon as its standard input does.
-    let links =
-        Links::new(threads, (net, edges), http_calls, stop, Switches::new(args.testing), metrics, clock);
+    let links = Links::new(
+        threads,
+        (net, edges),
+        (http_calls, node_news),
+        stop,
+        Switches::new(args.testing),
+        metrics,
+        clock,
+    );
     let diverged = links.diverged();
     workers::run("gateway", monitor, links, workers, Worker::run).await?;
     unsupported.get().copied().map_or(Ok(()), Err)?;

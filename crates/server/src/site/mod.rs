@@ -82,11 +82,11 @@ impl Page {
 }
 
 /// A gateway's routes. `url` is its own.
-pub fn routes(args: Args, access: &Access, url: &str) -> Router {
+pub fn routes(args: Args, access: &Access, url: &str, known_nodes: console::KnownNodes) -> Router {
     let console = |Path(name): Path<String>| async move { files::embedded(&CONSOLE, &name) };
     args.page
         .routes_or(url, Redirect::temporary("/console"))
         .route("/console", get(|| async { files::embedded(&CONSOLE, "index.html") }))
         .route("/console/{name}", get(console))
-        .nest("/console/api", console::routes(access, args.dev_data))
+        .nest("/console/api", console::routes(access, args.dev_data, known_nodes))
 }

@@ -8,6 +8,7 @@ mod arena;
 mod backup;
 mod bad_input;
 mod clocks;
+mod console;
 mod containment;
 mod crashes;
 mod crossings;

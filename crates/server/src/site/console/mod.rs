@@ -24,14 +24,17 @@ use zonedb_operator::{Operator, Status};
 
 const NODES_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
+/// A map that has the gateway's present nodes. The console begins with those, since its seeds may be away.
+pub type KnownNodes = tokio::sync::watch::Receiver<Option<Map>>;
 type Failure = (StatusCode, String);
 type Reply = Result<Json<Value>, Failure>;
 
 struct Console {
     access: Access,
     dev_data: Option<PathBuf>,
-    /// Most gateways never show a console, and then dial nobody for it.
-    operator: OnceLock<Operator>,
+    known_nodes: KnownNodes,
+    /// Most gateways never show a console, and then dial nobody for it. The first serves until the gateway has a map.
+    operators: [OnceLock<Operator>; 2],
     /// Held from the look at the cluster until the kill.
     killing: tokio::sync::Mutex<()>,
 }
@@ -39,7 +42,9 @@ struct Console {
 impl Console {
     fn operator(&self) -> &Operator {
         let me = Peer::Operator(zonedb_net::random());
-        self.operator.get_or_init(|| Operator::with_config(self.access.net_config(me)))
+        let map = self.known_nodes.borrow();
+        self.operators[usize::from(map.is_some())]
+            .get_or_init(|| (self.access.net_config(me), map.clone()).into())
     }
 
     /// A command would wait for ten seconds, but the page asks again by itself, and must not look healthy meanwhile.
@@ -55,11 +60,12 @@ impl Console {
     }
 }
 
-pub fn routes(access: &Access, dev_data: Option<PathBuf>) -> Router {
+pub fn routes(access: &Access, dev_data: Option<PathBuf>, known_nodes: KnownNodes) -> Router {
     let console = Arc::new(Console {
         access: access.clone(),
         dev_data,
-        operator: OnceLock::new(),
+        known_nodes,
+        operators: Default::default(),
         killing: Default::default(),
     });
     Router::new()
@@ -92,9 +98,9 @@ async fn status(State(console): State<Arc<Console>>) -> Reply {
     let summary = Summary::of(&status);
     let mut reply = json!(summary);
     reply["zone_size"] = json!(f64::from(status.map.world.grid.zone_mm) / 1000.0);
-    reply["tables"] = status.map.game.schema.declared_tables().map(|table| table.name.as_str()).collect();
-    reply["searchable"] =
-        status.map.game.schema.declared_tables().map(|it| (&it.name, rows::searchable(it))).collect();
+    let tables = || status.map.game.schema.declared_tables().filter(|table| !table.is_event());
+    reply["tables"] = tables().map(|table| table.name.as_str()).collect();
+    reply["searchable"] = tables().map(|it| (&it.name, rows::searchable(it))).collect();
     reply["trouble"] = json!(status.trouble());
     reply["game_trouble"] = json!(summary.game_trouble());
     reply["warnings"] = json!(summary.warnings());

@@ -55,7 +55,7 @@ pub(super) async fn page(
     })))
 }
 
-/// One row, wherever it is, and the rows that it owns, all at one position of its zone.
+/// One row, wherever it is, and the rows that it owns or has inside it, all at one position of its zone.
 pub(super) async fn find(
     State(console): State<Arc<Console>>,
     Path((table, key)): Path<(String, String)>,
@@ -79,13 +79,17 @@ pub(super) async fn find(
     let (zone, position, rows) =
         timeout(FOUND_WITHIN, search).await.map_err(too_slow)??.ok_or_else(absent)?;
     let row = rows.iter().find(|row| row.id == id).ok_or_else(absent)?;
-    let mut owned = Vec::from_iter(rows.iter().filter(|row| row.cells.place() == Place::With(id)));
+    let is_its = |place: Place| place == Place::With(id) || place.room() == Some(id);
+    let mut owned = Vec::from_iter(rows.iter().filter(|row| is_its(row.cells.place())));
     owned.sort_unstable_by_key(|row| (row.id.table(), row.id));
     let part = |rows: &[&Row]| {
         let table = schema.table(rows[0].id.table())?;
-        Some(
-            json!({ "name": table.name, "columns": columns(table), "rows": shown(schema, rows.iter().copied()) }),
-        )
+        Some(json!({
+            "name": table.name,
+            "are_inside": rows.iter().all(|row| row.cells.place().room().is_some()),
+            "columns": columns(table),
+            "rows": shown(schema, rows.iter().copied()),
+        }))
     };
     let parts =
         part(&[row]).into_iter().chain(owned.chunk_by(|a, b| a.id.table() == b.id.table()).filter_map(part));
