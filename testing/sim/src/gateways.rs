@@ -5,6 +5,7 @@ use crate::continuity::Fitness;
 use crate::cpu::{CLIENT_MESSAGE_MICROS, SERVER_MESSAGE_MICROS};
 use crate::dice::millis;
 use crate::edges::LinkNews;
+use crate::narrow_links::LinkWaits;
 use crate::servers::Thread;
 use crate::sim::Sim;
 use crate::sockets::url;
@@ -38,6 +39,7 @@ pub struct GatewayThread {
     /// What its next turn will take from the hub.
     pub from_hub: Vec<(NodeId, News)>,
     pub fitness: Fitness,
+    link_waits: LinkWaits,
     /// How many microseconds of the work that it has counted have been added to the clock.
     work_charged: u64,
 }
@@ -79,6 +81,7 @@ impl Sim {
                 links: EdgeLinks::new(id, entry.clone(), limits),
                 from_hub: Vec::new(),
                 fitness: Fitness::new(self.now),
+                link_waits: LinkWaits::default(),
                 work_charged: 0,
             };
             Thread::new(Edge::new(edge, now), Some(gateway))
@@ -218,6 +221,7 @@ impl turn::Driver for Driver<'_> {
 
     fn take_inputs(&mut self, now: Moment) {
         while let Some(input) = self.gateway().links.next_input() {
+            self.gateway().link_waits.observe(now, &input);
             if matches!(input, Input::Hello(..) | Input::Message(..)) {
                 self.sim.spend(self.host, CLIENT_MESSAGE_MICROS);
             }
@@ -267,6 +271,11 @@ impl turn::Driver for Driver<'_> {
         let has_cut = fitness.late_streams > earlier_cuts;
         self.sim.newest_game = fitness.game_version.max(newest_game);
         self.sim.spend(host, 1 + uncharged);
+        let (clock, limits) = (self.sim.clock(host), self.sim.scenario.edges.limits);
+        if has_cut && self.gateway().link_waits.are_an_overload(clock, limits) {
+            zonedb_model::rare!("sim: a narrow link makes a stream late");
+            self.sim.note_overload(host, self.sim.now);
+        }
         if has_cut && self.sim.is_too_calm_for_cuts() {
             self.sim.fail(format!("{host:?} cut a stream for overload in a calm time (S6, L4)"));
         }

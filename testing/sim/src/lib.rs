@@ -38,6 +38,7 @@ mod gateways;
 mod gems;
 mod hoarding;
 mod migrating;
+mod narrow_links;
 mod network;
 mod nodes;
 mod operator;

@@ -34,6 +34,8 @@ pub struct Lateness {
     checked_at: Moment,
     /// The least that the stream has been behind, plus the time for which it has waited for shards since.
     excused: Duration,
+    /// How long its oldest unsent change had waited at the last check.
+    waited: Duration,
     phase: Phase,
     /// It has been excused a pause, and has waited for the gateway ever since.
     was_paused: bool,
@@ -60,7 +62,13 @@ impl Lateness {
 
     /// For a stream that may be behind through no fault of this gateway's.
     fn catching_up(now: Moment) -> Self {
-        Self { checked_at: now, excused: Duration::MAX, phase: Phase::CatchingUp, was_paused: false }
+        Self {
+            checked_at: now,
+            excused: Duration::MAX,
+            waited: Duration::ZERO,
+            phase: Phase::CatchingUp,
+            was_paused: false,
+        }
     }
 }
 
@@ -133,8 +141,11 @@ impl Connection {
         let behind = waited.max(backlog.span);
         let waits_for_gateway =
             self.is_owed_time() || self.standing.promptness.is_overdue(cx.now, &cx.config);
-        let Lateness { excused, phase, was_paused, .. } = &mut self.lateness;
+        let Lateness { excused, waited: last_waited, phase, was_paused, .. } = &mut self.lateness;
         *was_paused &= waits_for_gateway;
+        // A change counts only once every zone has reached its time, and has waited for those zones until then.
+        let for_zones = waited.saturating_sub(std::mem::replace(last_waited, waited) + since_check);
+        *excused = excused.saturating_add(for_zones);
         if !waits_for_gateway {
             *excused = excused.saturating_add(since_check);
         } else if *was_paused && *excused == Duration::MAX {
