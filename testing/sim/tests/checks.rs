@@ -809,6 +809,37 @@ fn st1_counts_the_stall_of_a_zone_only_if_the_stream_still_had_it_when_the_chang
     }
 }
 
+/// A column aims a second query into a stopped zone. The client gives that query up, and the other's zone is stopped too.
+#[test]
+fn st1_counts_the_stall_of_a_zone_only_if_a_query_still_needed_it_when_the_change_was_overdue() {
+    for (gives_up, is_broken) in [(5000, false), (3000, true)] {
+        let (mut scene, id, friend) = (Scene::new(GAME), SubscriptionId(2), key_at_home_in(ZONES[1]));
+        scene.commit(ms(2), ZONES[1], Change::Insert(player(friend, ZONES[1])));
+        let frontier = scene.subscribe("me").frontier;
+        scene.send(ms(30), ClientMessage::Subscribe(Subscription { id, ..subscription("friend") }));
+        let fresh = |subscription| vec![Section { subscription, fresh: true, ops: Ops::default() }];
+        scene.receive(
+            ms(40),
+            ServerMessage::Frame(Frame { frontier, sections: fresh(id), ..Frame::default() }),
+        );
+
+        scene.stop(ZONES[0]);
+        scene.0.setting.outages.push(Outage { shard: Some(ZONES[1]), ..scene.0.setting.outages[0] });
+        scene.update(ms(1000), 1, [Value::Null, Value::Int(friend.0 as i64)]);
+        scene.receive(ms(2000), ServerMessage::Stalled(vec![ZONES[1]]));
+        scene.send(ms(gives_up), ClientMessage::Unsubscribe(id));
+        let frame = Frame {
+            reset: Some(Reset::Expired),
+            frontier: Frontier::from_iter([(ZONES[0], Position(2))]),
+            sections: fresh(SubscriptionId(1)),
+            ended: vec![id],
+            ..Frame::default()
+        };
+        scene.receive(ms(9000), ServerMessage::Frame(frame));
+        assert_eq!(scene.breaks(Promise::ST1), is_broken, "{gives_up}");
+    }
+}
+
 /// A reset waits for the shared shard until the client gives up its query, and for a stopped zone after that.
 #[test]
 fn st1_counts_the_stall_of_the_shared_shard_only_if_a_reset_still_needed_it_when_the_change_was_overdue() {

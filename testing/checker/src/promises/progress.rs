@@ -220,8 +220,13 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         counted_to = counted_to.max(until);
     }
     let overdue = from + patience + not_ours;
-    // A shard that the queries came to only when the frame was overdue did not make it so.
-    let passed = LazyCell::new(|| shards_passed(step, from, step.now.min(overdue + 2 * setting.clock_error)));
+    // A shard that the queries came to only when the frame was overdue did not make it so. Nor did one of a query that was
+    // given up, unless the frame then came promptly.
+    let passed = LazyCell::new(|| {
+        shards_passed(step, from, step.now.min(overdue + 2 * setting.clock_error), |given_up| {
+            step.now <= given_up + patience
+        })
+    });
     // Frames come in order (S1), so a zone holds up all that is behind a frame that passes it. The rest must follow promptly.
     let held_an_earlier_frame = |shard| {
         let came = stream.last_passed.get(&shard).filter(|_| shard != shared);
@@ -251,11 +256,13 @@ fn knew_of_its_stall(step: &Step, wait: &Wait) -> bool {
     let (stream, setting) = (step.stream, &step.stream.history.setting);
     let is_out = |shard| wait.outages(setting).any(|stopped| stopped == Some(shard));
     // Such a shard still held the stream when the wait ended, even if the late frame no longer rests on it.
+    // So did one that a query needed which was given up only later, whatever else then held the frame up.
+    let passed = LazyCell::new(|| shards_passed(step, wait.from, wait.until, |_| true));
     let was_held_by = |shard| {
         if shard == setting.grid.shared_shard() {
             step.frame.reset.is_some() && stream.gave_up_shared_at.is_some_and(|when| wait.until <= when)
         } else {
-            stream.position_held(shard, wait.until).is_some()
+            stream.position_held(shard, wait.until).is_some() || passed.contains(&shard)
         }
     };
     let first = stream.stalls.partition_point(|(told, _)| *told <= wait.from).saturating_sub(1);
@@ -275,7 +282,13 @@ pub fn l1_stalls_end(stream: &Stream, verdict: &mut Verdict) {
 
 /// The shards that a stream's queries rested on at any time from `from` to `until`, by the logs alone: those that
 /// their areas overlapped, and those that their rows were in or bound for. A row's home counts only while it has no row.
-fn shards_passed(step: &Step, from: Moment, until: Moment) -> BTreeSet<ShardId> {
+/// A query that has ended counts if it outlasted `until`, and `counts` accepts the moment at which it was given up.
+fn shards_passed(
+    step: &Step,
+    from: Moment,
+    until: Moment,
+    counts: impl Fn(Moment) -> bool,
+) -> BTreeSet<ShardId> {
     let (history, setting) = (step.stream.history, &step.stream.history.setting);
     let stamp_at = |when| {
         let stamps = history.timelines().map(|it| it.stamp(it.position_at(setting.surely_before(when))));
@@ -287,9 +300,12 @@ fn shards_passed(step: &Step, from: Moment, until: Moment) -> BTreeSet<ShardId> 
         positions.map(|position| timeline.stamp(Position(position)))
     });
     let stamps: BTreeSet<_> = later.chain([first]).collect();
-    // A query that has ended counts if it outlasted `until`, and the frame came promptly once it was given up.
-    let counts = |when: Moment| until <= when && setting.patience.is_some_and(|it| step.now <= when + it);
-    let ended = step.stream.given_up.iter().filter(|(when, _)| counts(*when)).map(|(_, watch)| watch);
+    let ended = step
+        .stream
+        .given_up
+        .iter()
+        .filter(|(when, _)| until <= *when && counts(*when))
+        .map(|(_, watch)| watch);
     let watches: Vec<_> = step.parts.iter().map(|part| &part.watch).chain(ended).collect();
     let mut shards = BTreeSet::new();
     for cut in stamps.into_iter().filter_map(|stamp| history.cut(&history.frontier_by_stamp(stamp))) {
