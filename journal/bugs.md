@@ -558,6 +558,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ledger-3](bugs/ledger-3-half-applied-share-freezes-zone-queries.md) | A shared shard that stops within a large change freezes the queries of zones | fixed |
 | [ledger-5](bugs/ledger-5-calling-client-gets-no-snapshot.md) | A client that keeps calling gets no snapshot that needs a quiet zone | fixed |
 | [ledger-6](bugs/ledger-6-row-in-transit-ties-a-stream-to-a-stopped-zone.md) | A row in transit keeps a stream tied to a stopped zone that it has unsubscribed from | open |
+| [x-json-floor-ahead](bugs/x-json-floor-ahead.md) | A JSON client kept a position that was ahead of the log | fixed |
 | [ledger-7](bugs/ledger-7-publish-ties-a-stream-to-a-stopped-zone.md) | After a publish, unsubscribing from a stopped zone frees nothing | fixed |
 | [ledger-9](bugs/ledger-9-detained-player-stops-exchanges-after-a-failover.md) | After a failover, one detained player holds up bystanders' exchanges | fixed |
 | [ops-10](bugs/ops-10-lost-disk-stops-a-restore.md) | One disk that was lost as a restored world began stopped that world | fixed |
@@ -811,7 +812,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [history-1](bugs/history-1-kick-locks-out-new-sessions.md) | After a kick, a healthy zone turns a player's new sessions away for as long as kicks go on | open |
 | [k-queue-place](bugs/k-queue-place.md) | A client loses its place in the queue of logins if it reconnects | open |
 | [panel-3](bugs/panel-3-expelled-member-stays-in-the-lair.md) | In Wolfmarch, a member who is expelled stays in the guild's lair | fixed |
-| [panel-4](bugs/panel-4-small-faults-of-the-pages.md) | The console and the example games have small faults of display | open |
+| [panel-4](bugs/panel-4-small-faults-of-the-pages.md) | The console and the example games have small faults of display | fixed |
 | [peak-2](bugs/peak-2-rolling-restart-piles-players-up.md) | The documented rolling restart piles players on a few gateways, and calls fail | fixed |
 | [reed-2](bugs/reed-2-query-fails-over-an-argument-never-given.md) | `useQuery` fails for good over an argument that the page never gave | fixed |
 | [reed-3](bugs/reed-3-returning-player-queues-twice.md) | A returning player waits its turn, and is redirected to the back of another queue | open |
@@ -838,7 +839,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [walls-3](bugs/walls-3-test-fails-a-correct-game.md) | `zonedb test` fails a correct game in a zone of about 7,000 rows or more | open |
 | [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | open |
 | [chimes-5](bugs/chimes-5-publish-forgets-a-failing-tick.md) | A publish forgets a failing tick, and does not run it again | fixed |
-| [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | open |
+| [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | fixed |
+| [x-stalls-in-calm-play](bugs/x-stalls-in-calm-play.md) | Streams were told of stalls by quiet, healthy zones | fixed |
 | [latch-2](bugs/latch-2-players-of-an-issuer-lose-their-keys.md) | Players who have signed in under their issuer are refused as another issuer's | fixed |
 | [latch-3](bugs/latch-3-own-issuer-locks-out-its-provider.md) | The upgrade step for a backend locks out all of the provider's players | partly fixed |
 | [latch-5](bugs/latch-5-moved-world-forgets-sole-issuer.md) | A moved world forgets `sole-issuer`, and locks out its players who had not signed in yet | fixed |
@@ -1178,12 +1180,12 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-lone-result](bugs/x-lone-result.md) | A redefined result is dropped although it holds up nothing | fixed |
 | [x-publish-returns-early](bugs/x-publish-returns-early.md) | A subscription just after a publish can get rows from before its migration | fixed |
 | [x-login-wave-waits](bugs/x-login-wave-waits.md) | Newcomers in a wave of logins wait for over 20 s | open |
-| [x-cut-in-a-calm-time](bugs/x-cut-in-a-calm-time.md) | The simulator sees a stream cut with no overload struck | open |
+| [x-cut-in-a-calm-time](bugs/x-cut-in-a-calm-time.md) | The simulator sees a stream cut with no overload struck | fixed |
 | [x-closing-dated-by-its-stamp](bugs/x-closing-dated-by-its-stamp.md) | A backup's moment can have an empty transaction that was made later | open |
 | [x-seed-15](bugs/x-seed-15.md) | One seed once broke R2 | closed |
 | [x-sweep-c8](bugs/x-sweep-c8.md) | Four new seeds leave calls unrefused or a node unready | fixed |
-| [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | closed: the guarantees say it |
-| [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | partly fixed |
+| [x-manual-limits](bugs/x-manual-limits.md) | The engine falls short of five guarantees as they are worded | partly fixed |
+| [x-stall-told-earlier](bugs/x-stall-told-earlier.md) | One seed breaks ST1, although its client was told of the stall | fixed |
 | [x-backlog-behind-a-stopped-zone](bugs/x-backlog-behind-a-stopped-zone.md) | The checker blamed frames that waited behind an excused one | fixed |
 | [x-version-dies-with-its-node](bugs/x-version-dies-with-its-node.md) | A running zone refused calls, because no running node had its version of the shared tables | partly fixed |
 | [x-resume-is-not-told-of-its-stall](bugs/x-resume-is-not-told-of-its-stall.md) | A resume waited for a stopped zone and got no `Stalled` | fixed |

@@ -1,6 +1,6 @@
 # x-manual-limits: The engine falls short of five guarantees as they are worded
 
-**Status:** closed: the guarantees say it
+**Status:** partly fixed
 
 ## How it showed
 
@@ -30,7 +30,28 @@ In each case the client is told, or an operator has ordered it, so the guarantee
 | S1 | The same as before. Only nodes of release 0.3 broke it, and they can no longer run beside this one. |
 | S6 | A result that waits for a migration can be dropped, and its client is told |
 
+## Events go on
+
+A dropped result also missed its events, although those need no migrated row. Its query now stays live as a *listener*, whose sections keep only their events, and a second query with the same id waits for the snapshot.
+The snapshot's frame walks the listener for the last time, so nothing falls between the two. The seal marks a listener, so it outlasts a move or a reconnect.
+
+| Option | What decided |
+|---|---|
+| Keep the result, without the unmigrated row | That is a wrong answer (R1) |
+| Send the missed events with the snapshot | A failed migration can outlast the retention, and the events would be behind the client's frontier (S1) |
+| Plan the query again with only its events | Its bindings and its seal would have to be converted, and a nearest K decides which events are sent |
+| Walk the same plan, and drop the ops of rows | Chosen. It wastes that work, but only while a migration holds a result up |
+
+Released clients take a section without a result for a violation, so a client asks for this with a feature bit, as the three libraries do. An edge of release 0.5 would leave the listener out of its token, so it needs cluster version 4.
+An unmigrated row takes no place in a nearest K, so a listener may get events from a little further away, within its radius.
+
+**What is left.** The changes of the result's rows are still replaced by the snapshot. Its events are missed too if the row that lacks the migration aims the query with `q.row()`, if the stream is reset, or if the client comes back from saved results.
+The checkers and the simulator do not cover these frames, as they covered no such drop before.
+
 ## Test
+
+`a_result_that_waits_for_a_migration_misses_no_event_and_shows_no_row` and the two after it in the gateway's `migrations`, the scenes of `crates/client/tests/vectors/listening.rs` for all three clients,
+and `no_event_is_missed_while_a_result_waits_for_a_migration_and_its_gateway_is_killed` on real processes. `only_a_client_that_asks_gets_events_without_a_result` shows the loss without the bit.
 
 `a_frame_ends_at_one_time_although_a_feed_filter_hides_some_changes` shows S1.
 `a_result_that_meets_a_failed_row_misses_no_change_itself` in the gateway's tests, and `a_follow_up_runs_although_a_publish_has_removed_it` in the shard's, are expected to fail. They show the exceptions of S6 and C11.

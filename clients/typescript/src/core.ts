@@ -17,6 +17,7 @@ import {
   type Hello,
   Refusal,
   type ServerMessage,
+  EVENTS_WITHOUT_ROWS,
   PARTIAL_RESETS,
   QUEUE,
   ROOMS,
@@ -127,7 +128,8 @@ export class Core {
       floors: stream.floors,
       answered: this.calls.answered,
       token: stream.token,
-      features: SHORT_FORMS | PARTIAL_RESETS | QUEUE | ROOMS | (canInflate() ? DEFLATE : 0),
+      features:
+        SHORT_FORMS | PARTIAL_RESETS | QUEUE | ROOMS | EVENTS_WITHOUT_ROWS | (canInflate() ? DEFLATE : 0),
     };
     if (!attempt.redirected) this.entry = attempt.url;
     const guest = Guest.parse(hello.credential);

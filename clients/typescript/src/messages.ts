@@ -6,7 +6,7 @@ import { type Key, readValue, type Value } from "./values.js";
 
 export const SUBPROTOCOL = "zonedb.v3.binary";
 /** The additions to the encoding that a client can ask for. */
-export const [SHORT_FORMS, DEFLATE, PARTIAL_RESETS, QUEUE, ROOMS] = [1, 2, 4, 8, 16];
+export const [SHORT_FORMS, DEFLATE, PARTIAL_RESETS, QUEUE, ROOMS, EVENTS_WITHOUT_ROWS] = [1, 2, 4, 8, 16, 32];
 
 /** A position in the log of each of some shards. */
 export type Frontier = ReadonlyMap<number, number>;

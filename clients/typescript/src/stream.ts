@@ -1,7 +1,7 @@
 // The subscriptions that are wanted, and the token and results that the last frame left.
 //
 // The two differ while a request is on its way. The token names exactly the subscriptions that have a
-// result, and only a frame changes which those are, so that a token always fits its seal.
+// result or get events without one, and only a frame changes which those are, so that a token always fits its seal.
 
 import type { Change, Event, Result } from "./events.js";
 import {
@@ -26,6 +26,8 @@ interface Entry {
   /** Whether the application has been told "ready" at least once. */
   wasReady?: boolean;
   result?: Result;
+  /** Its result has been dropped, and its events go on. */
+  isListening?: boolean;
   names?: Names;
   /** As of the result's snapshot. A later game may order by a column that the result lacks until its reset. */
   sortings?: Sorting[];
@@ -81,7 +83,7 @@ export class Stream {
   }
 
   get token(): Token | undefined {
-    const subscriptions = this.entries.filter((entry) => entry.result).map((entry) => entry.request);
+    const subscriptions = this.entries.filter(isInToken).map((entry) => entry.request);
     return subscriptions.length ? { subscriptions, frontier: this.frontier, seal: this.seal } : undefined;
   }
 
@@ -104,21 +106,21 @@ export class Stream {
     const entry = this.entry(id);
     const wanted = entry?.intent === "wanted";
     if (entry) entry.intent = "failed";
-    this.entries = this.entries.filter((entry) => entry.intent !== "failed" || entry.result);
+    this.entries = this.entries.filter((entry) => entry.intent !== "failed" || isInToken(entry));
     return wanted;
   }
 
   /** For a new connection: what leads from the token's subscriptions to those that are wanted. */
   reconcile(): ClientMessage[] {
     this.disbelieved.clear();
-    this.entries = this.entries.filter((entry) => entry.intent === "wanted" || entry.result);
+    this.entries = this.entries.filter((entry) => entry.intent === "wanted" || isInToken(entry));
     if (!this.token) this.discard();
     const unwanted = this.entries.filter((entry) => entry.intent !== "wanted");
     for (const entry of unwanted) entry.intent = "unwanted";
     return [
       ...unwanted.map(({ request }) => ({ type: "unsubscribe" as const, id: request.id })),
       ...this.entries
-        .filter((entry) => !entry.result)
+        .filter((entry) => !isInToken(entry))
         .map(({ request }) => ({ type: "subscribe" as const, ...request })),
     ];
   }
@@ -212,24 +214,24 @@ export class Stream {
     this.checkEnd(frame);
     const isReplaced = ({ request }: Entry): boolean =>
       !!frame.reset || frame.sections.some((it) => it.fresh && it.subscription === request.id);
+    // A subscription's last events may come before its snapshot.
+    const sealed = frame.reset ? [] : this.entries.filter(isInToken);
     const changes = this.entries.filter(isReplaced).flatMap(dropResult);
     try {
       for (const section of frame.sections) {
         const entry = this.entry(section.subscription);
         // A dropped result's snapshot may have crossed the request to end its subscription.
         if (!entry && section.subscription <= this.lastId) continue;
-        if (!entry || !(entry.result || section.fresh)) {
+        if (!entry || !(section.fresh || sealed.includes(entry))) {
           throw new Violation("S6: changes came without a snapshot, or for no subscription");
         }
         const shown = shownBy(schema, entry.request.query);
-        applySection(
-          (entry.result ??= {}),
-          (entry.names ??= new Names()),
-          section,
-          { from: this.frontier, frame },
-          shown,
-          changes,
-        );
+        const result = section.fresh ? (entry.result ??= {}) : (entry.result ?? {});
+        const span = { from: this.frontier, frame };
+        applySection(result, (entry.names ??= new Names()), section, span, shown, changes);
+        if (!entry.result && Object.values(result).some((rows) => rows.size)) {
+          throw new Violation("S6: rows came without a snapshot");
+        }
       }
     } catch (error) {
       this.undo(changes);
@@ -242,8 +244,9 @@ export class Stream {
     const endedResults = ended.filter((entry) => entry.result);
     this.report(changes.concat(ended.flatMap(dropResult)));
     for (const { subscription, fresh } of frame.sections) {
-      const entry = fresh && this.entry(subscription);
-      if (!entry) continue;
+      const entry = this.entry(subscription);
+      if (entry && ended.includes(entry)) entry.isListening = true;
+      if (!entry || !fresh) continue;
       entry.sortings = sortingsIn(schema, entry.request.query);
       this.reportReady(entry);
     }
@@ -327,8 +330,13 @@ function rowsOf({ request, result }: Entry): Change[] {
   );
 }
 
+function isInToken(entry: Entry): boolean {
+  return !!(entry.result ?? entry.isListening);
+}
+
+/** Takes it out of the token. */
 function dropResult(entry: Entry): Change[] {
   const changes = rowsOf(entry);
-  entry.result = undefined;
+  [entry.result, entry.isListening] = [undefined, false];
   return changes;
 }

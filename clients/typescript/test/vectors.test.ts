@@ -116,7 +116,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
 function rowsOf(core: AnyCore): Map<string, unknown> {
   const rows = new Map();
   for (const { id } of core.stream.token?.subscriptions ?? []) {
-    for (const [table, byKey] of Object.entries(core.stream.result(id)!)) {
+    for (const [table, byKey] of Object.entries(core.stream.result(id) ?? {})) {
       for (const [key, row] of byKey) rows.set(`${id} ${table} ${key}`, row);
     }
   }

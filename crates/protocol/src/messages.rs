@@ -103,8 +103,9 @@ impl Features {
     pub const QUEUE: Self = Self(8);
     /// A place in a room. A binary client could not even skip one, so without this it cannot play a game that has rooms.
     pub const ROOMS: Self = Self(16);
-    pub const ALL: Self =
-        Self(Self::SHORT_FORMS.0 | Self::DEFLATE.0 | Self::PARTIAL_RESETS.0 | Self::QUEUE.0 | Self::ROOMS.0);
+    /// The events of a subscription whose result has been dropped. See [`Frame::keeps_events_of`].
+    pub const EVENTS_WITHOUT_ROWS: Self = Self(32);
+    pub const ALL: Self = Self(2 * Self::EVENTS_WITHOUT_ROWS.0 - 1);
 
     /// Fails if a binary client with these features could not read this game's rows.
     pub fn check_game(self, schema: &Schema) -> Result<(), Error> {
@@ -333,6 +334,11 @@ pub struct Frame {
 pub const FRONTIER_TAG_BYTES: usize = 8;
 
 impl Frame {
+    /// For a wanted subscription that is listed in `ended`: whether it stays in the token, and goes on getting its events.
+    pub fn keeps_events_of(&self, id: SubscriptionId) -> bool {
+        self.sections.iter().any(|section| section.subscription == id)
+    }
+
     /// Turns the seal of the token before this frame into that of the token after it.
     #[inline]
     pub fn update_seal(&self, kept: &mut Vec<u8>) {

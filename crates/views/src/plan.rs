@@ -41,6 +41,8 @@ pub struct Plan {
     pub is_fixed: bool,
     /// Some selection reads a column of another row.
     pub has_references: bool,
+    /// Some selection reads events.
+    pub has_events: bool,
     /// The tables whose rows it finds otherwise than through its anchors.
     pub searched_tables: SmallVec<[TableId; 8]>,
     /// They are no part of its definition, so a migration alone resets no client.
@@ -393,6 +395,8 @@ impl Planner<'_> {
                 && selection.limit.is_none()
         });
         let has_references = selections.iter().any(Selection::reads_columns);
+        let is_event = |table: &TableId| self.schema.table(*table).is_some_and(schema::Table::is_event);
+        let has_events = selections.iter().flat_map(|it| &it.tables).any(is_event);
         let searches = selections.iter().filter(|it| !matches!(it.scope, Scope::Keys(_) | Scope::OwnedBy(_)));
         let searched_tables = searches.flat_map(|it| it.tables.iter().copied()).collect();
         let requirements = requirements::of(&selections, |table, read| self.schema.final_from(table, read));
@@ -407,6 +411,7 @@ impl Planner<'_> {
             hash: 0,
             is_fixed,
             has_references,
+            has_events,
             searched_tables,
         };
         plan.require(requirements, self.seal_key);

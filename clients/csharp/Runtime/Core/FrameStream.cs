@@ -20,8 +20,9 @@ namespace ZoneDb
 
     /// <summary>
     /// The subscriptions that are wanted, and the token and results that the last frame left. The two differ while a request
-    /// is on its way. The token names exactly the subscriptions that have a result, and only a frame changes which those are,
-    /// so that a token always fits its seal. The path of an ordinary frame uses no LINQ and no lambdas, since they allocate.
+    /// is on its way. The token names exactly the subscriptions that have a result or get events without one, and only a frame
+    /// changes which those are, so that a token always fits its seal. The path of an ordinary frame uses no LINQ and no lambdas,
+    /// since they allocate.
     /// </summary>
     internal sealed class FrameStream
     {
@@ -37,6 +38,10 @@ namespace ZoneDb
             public Intent Intent;
             public bool WasReady;
             public Result Result;
+            /// <summary>Whether its result has been dropped, and its events go on.</summary>
+            public bool IsListening;
+
+            public bool IsInToken => Result != null || IsListening;
         }
 
         static readonly Frame EmptyFrame = new Frame();
@@ -67,7 +72,7 @@ namespace ZoneDb
         public Result ResultOf(int id) => Find(id)?.Result;
 
         /// <summary>The token, or null if there are no results.</summary>
-        public Token MakeToken() => entries.Any(entry => entry.Result != null) ? CopyToken(entry => entry.Result != null) : null;
+        public Token MakeToken() => entries.Any(entry => entry.IsInToken) ? CopyToken(entry => entry.IsInToken) : null;
 
         public Request Subscribe(string query, byte[] arguments)
         {
@@ -91,7 +96,7 @@ namespace ZoneDb
             var failed = Find(id);
             bool wasWanted = failed != null && failed.Intent == Intent.Wanted;
             if (failed != null) failed.Intent = Intent.Failed;
-            entries.RemoveAll(entry => entry.Intent == Intent.Failed && entry.Result == null);
+            entries.RemoveAll(entry => entry.Intent == Intent.Failed && !entry.IsInToken);
             return wasWanted;
         }
 
@@ -99,15 +104,15 @@ namespace ZoneDb
         public List<byte[]> Reconcile()
         {
             disbelieved.Clear();
-            entries.RemoveAll(entry => entry.Intent != Intent.Wanted && entry.Result == null);
-            if (entries.All(entry => entry.Result == null)) Discard();
+            entries.RemoveAll(entry => entry.Intent != Intent.Wanted && !entry.IsInToken);
+            if (entries.All(entry => !entry.IsInToken)) Discard();
             var messages = new List<byte[]>();
             foreach (var entry in entries.Where(each => each.Intent != Intent.Wanted))
             {
                 entry.Intent = Intent.Unwanted;
                 messages.Add(ClientMessage.Unsubscribe(entry.Request.Id));
             }
-            messages.AddRange(entries.Where(entry => entry.Result == null).Select(entry => ClientMessage.Subscribe(entry.Request)));
+            messages.AddRange(entries.Where(entry => !entry.IsInToken).Select(entry => ClientMessage.Subscribe(entry.Request)));
             return messages;
         }
 
@@ -209,7 +214,14 @@ namespace ZoneDb
             CheckEnd(frame);
             if (frame.Reset.HasValue) DropResults();
             foreach (var section in frame.Sections)
-                if (section.IsFresh && Find(section.Subscription) != null) DropResult(Find(section.Subscription));
+            {
+                var replaced = section.IsFresh ? Find(section.Subscription) : null;
+                if (replaced == null) continue;
+                // Its last events may come before its snapshot.
+                bool wasInToken = replaced.IsInToken;
+                DropResult(replaced);
+                replaced.IsListening = wasInToken;
+            }
             try
             {
                 foreach (var section in frame.Sections)
@@ -217,10 +229,13 @@ namespace ZoneDb
                     var entry = Find(section.Subscription);
                     // A dropped result's snapshot may have crossed the request to end its subscription.
                     if (entry == null && section.Subscription <= lastId) continue;
-                    if (entry == null || entry.Result == null && !section.IsFresh)
+                    if (entry == null || !entry.IsInToken && !section.IsFresh)
                         throw new ViolationException("S6: changes came without a snapshot, or for no subscription");
                     if (section.IsFresh) entry.Result = new Result { Query = schema.Query(entry.Request.Query) };
-                    entry.Result.Apply(section, Frontier, frame, schema, schema.Query(entry.Request.Query), changes);
+                    entry.IsListening &= !section.IsFresh;
+                    var result = entry.Result ?? new Result();
+                    result.Apply(section, Frontier, frame, schema, schema.Query(entry.Request.Query), changes);
+                    if (entry.IsListening && result.AllRows.Any()) throw new ViolationException("S6: rows came without a snapshot");
                 }
             }
             catch (ViolationException)
@@ -243,6 +258,7 @@ namespace ZoneDb
                 if (entry.Intent != Intent.Failed && !frame.Ended.Contains(entry.Request.Id)) continue;
                 bool hadResult = entry.Result != null;
                 DropResult(entry);
+                foreach (var section in frame.Sections) entry.IsListening |= section.Subscription == entry.Request.Id;
                 ReportChanges();
                 if (hadResult) events.Add(Event.Of(EventKind.Ended, null, entry.Request.Id));
                 // One that is still wanted waits for its next snapshot, or to be told why it failed.
@@ -313,6 +329,7 @@ namespace ZoneDb
 
         void DropResult(Entry entry)
         {
+            entry.IsListening = false;
             if (entry.Result == null) return;
             foreach (var row in entry.Result.AllRows) changes.Add(new Change(entry.Request.Id, row, null));
             entry.Result = null;

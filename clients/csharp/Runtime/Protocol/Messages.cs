@@ -56,7 +56,7 @@ namespace ZoneDb
     internal static class ClientMessage
     {
         /// <summary>The additions that this client reads: short forms, deflated pieces, partial resets, the queue of logins and rooms.</summary>
-        const int Features = 1 | 2 | 4 | 8 | 16;
+        const int Features = 1 | 2 | 4 | 8 | 16 | 32;
 
         public static readonly byte[] Ping = { 4 };
 

@@ -1,7 +1,7 @@
 //! The subscriptions that are wanted, and the token and results that the last frame left.
 //!
 //! The two differ while a request is on its way. The token names exactly the subscriptions that have a
-//! result, and only a frame changes which those are, so that a token always fits its seal.
+//! result or get events without one, and only a frame changes which those are, so that a token always fits its seal.
 
 use super::renumber::Renumbering;
 use super::rows::{Order, Rows};
@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, Frontier, HistoryId, Key};
-use zonedb_protocol::{ClientMessage, Frame, Reset, Subscription, SubscriptionId, Token};
+use zonedb_protocol::{ClientMessage, Frame, Op, Reset, Subscription, SubscriptionId, Token};
 
 type Results = Vec<(Subscription, Rows)>;
 
@@ -44,6 +44,8 @@ struct Entry {
     /// Whether the application has been told `Event::Ready` at least once.
     was_ready: bool,
     rows: Option<Rows>,
+    /// Its result has been dropped, and its events go on.
+    is_listening: bool,
     /// The one under which its rows last changed. A later game may lack its query, or name its tables otherwise.
     schema: Arc<Schema>,
 }
@@ -108,7 +110,8 @@ impl Stream {
     }
 
     pub fn token(&self) -> Option<Token> {
-        let subscriptions: Vec<_> = self.results().map(|(subscription, _)| subscription.clone()).collect();
+        let sealed = self.entries.iter().filter(|entry| entry.is_in_token());
+        let subscriptions: Vec<_> = sealed.map(|entry| entry.subscription.clone()).collect();
         (!subscriptions.is_empty()).then(|| Token {
             subscriptions,
             frontier: self.frontier.clone(),
@@ -132,15 +135,15 @@ impl Stream {
     /// Returns whether it was wanted.
     pub fn on_failed(&mut self, id: SubscriptionId) -> bool {
         let before = self.entry(id).map(|entry| std::mem::replace(&mut entry.intent, Intent::Failed));
-        self.entries.retain(|entry| entry.intent != Intent::Failed || entry.rows.is_some());
+        self.entries.retain(|entry| entry.intent != Intent::Failed || entry.is_in_token());
         before == Some(Intent::Wanted)
     }
 
     /// For a new connection: what leads from the token's subscriptions to those that are wanted.
     pub fn reconcile(&mut self) -> Vec<ClientMessage> {
         self.disbelieved = Frontier::default();
-        self.entries.retain(|entry| entry.intent == Intent::Wanted || entry.rows.is_some());
-        if self.results().next().is_none() {
+        self.entries.retain(|entry| entry.intent == Intent::Wanted || entry.is_in_token());
+        if !self.entries.iter().any(Entry::is_in_token) {
             self.discard();
         }
         let mut changes = Vec::new();
@@ -148,7 +151,7 @@ impl Stream {
             entry.intent = Intent::Unwanted;
             changes.push(ClientMessage::Unsubscribe(entry.subscription.id));
         }
-        let lacking = self.entries.iter().filter(|entry| entry.rows.is_none());
+        let lacking = self.entries.iter().filter(|entry| !entry.is_in_token());
         changes.extend(lacking.map(|entry| ClientMessage::Subscribe(entry.subscription.clone())));
         changes
     }
@@ -160,6 +163,7 @@ impl Stream {
 
     /// The positions that were seen stay, as floors. The results are kept aside for `report_replaced`.
     pub fn discard(&mut self) {
+        self.entries.iter_mut().for_each(|entry| entry.is_listening = false);
         let take = |entry: &mut Entry| entry.rows.take().map(|rows| (entry.subscription.clone(), rows));
         let results = self.entries.iter_mut().filter_map(take).collect();
         self.replaced.get_or_insert((self.schema.clone(), results));
@@ -299,7 +303,12 @@ impl Stream {
         for section in frame.sections.iter().filter(|section| section.fresh) {
             let replaced =
                 self.entries.iter_mut().find(|entry| entry.subscription.id == section.subscription);
-            replaced.map(|entry| entry.drop_rows(observer));
+            if let Some(entry) = replaced {
+                // Its last events may come before its snapshot.
+                let was_in_token = entry.is_in_token();
+                entry.drop_rows(observer);
+                entry.is_listening = was_in_token;
+            }
         }
         if !Arc::ptr_eq(&self.schema, schema) {
             self.schema = schema.clone();
@@ -311,13 +320,21 @@ impl Stream {
             if id.0 <= self.last_id && self.entry(id).is_none() {
                 continue;
             }
-            let entry = self.entry(id).filter(|entry| entry.rows.is_some() || section.fresh);
+            let entry = self.entry(id).filter(|entry| entry.is_in_token() || section.fresh);
             let entry = entry.ok_or(Violation::BadSection(id))?;
             if !Arc::ptr_eq(&entry.schema, schema) {
                 entry.schema = schema.clone();
             }
             if O::ROWS {
                 observer.result(&entry.subscription, schema);
+            }
+            entry.is_listening &= !section.fresh;
+            if entry.is_listening {
+                if section.ops.iter().any(|op| !matches!(op, Ok(Op::Event { .. }))) {
+                    return Err(Violation::BadSection(id));
+                }
+                Rows::default().apply(section, order.clone(), observer)?;
+                continue;
             }
             entry.rows.get_or_insert_default().apply(section, order.clone(), observer)?;
             if section.fresh {
@@ -329,6 +346,7 @@ impl Stream {
             if ended && entry.drop_rows(observer) {
                 events.push_back(Event::Ended(entry.subscription.id));
             }
+            entry.is_listening |= ended && frame.keeps_events_of(entry.subscription.id);
             // One that is still wanted waits for its next snapshot, or to be told why it failed.
             !ended || entry.intent == Intent::Wanted
         });
@@ -374,7 +392,18 @@ impl Stream {
 
 impl Entry {
     fn new(subscription: Subscription, intent: Intent, schema: &Arc<Schema>) -> Self {
-        Self { subscription, intent, was_ready: false, rows: None, schema: schema.clone() }
+        Self {
+            subscription,
+            intent,
+            was_ready: false,
+            rows: None,
+            is_listening: false,
+            schema: schema.clone(),
+        }
+    }
+
+    fn is_in_token(&self) -> bool {
+        self.rows.is_some() || self.is_listening
     }
 
     fn report_ready(&mut self, events: &mut VecDeque<Event>) {
@@ -385,8 +414,9 @@ impl Entry {
         }
     }
 
-    /// Returns whether it had a result.
+    /// Takes it out of the token. Returns whether it had a result.
     fn drop_rows(&mut self, observer: &mut impl Observer) -> bool {
+        self.is_listening = false;
         self.rows.take().map(|rows| rows.report_dropped(&self.subscription, &self.schema, observer)).is_some()
     }
 }

@@ -5,6 +5,7 @@
 mod failover;
 mod guests;
 mod histories;
+mod listening;
 mod misfits;
 mod ordered;
 mod queue;
@@ -494,6 +495,7 @@ fn the_shared_vectors_are_what_this_client_does() {
     scenes.extend(misfits::scenes());
     scenes.extend(guests::scenes());
     scenes.extend(queue::scenes());
+    scenes.extend(listening::scenes());
     let scenes: Vec<_> = scenes.into_iter().map(|scene| scene.finish()).collect();
     let text = format!("[\n{}\n]\n", scenes.join(",\n"));
     serde_json::from_str::<Json>(&text).unwrap();

@@ -45,7 +45,7 @@ enum Origin {
 struct Entry {
     subscription: Subscription,
     intent: Intent,
-    /// The client holds a result for it, and the seal covers it.
+    /// The client holds a result for it or gets its events, and the seal covers it.
     has_result: bool,
 }
 
@@ -201,7 +201,9 @@ impl Stream {
         for id in &frame.ended {
             match self.subscriptions.get_mut(id) {
                 // Only its result is dropped, and its snapshot is to follow.
-                Some(Entry { intent: Intent::Wanted, has_result, .. }) => *has_result = false,
+                Some(Entry { intent: Intent::Wanted, has_result, .. }) => {
+                    *has_result = frame.keeps_events_of(*id)
+                }
                 _ => self.remove(*id),
             }
         }
@@ -364,6 +366,14 @@ fn a_subscription_whose_result_is_dropped_is_made_again_on_the_next_gateway() {
         seal: Bytes::new(),
     };
     let mut stream = Stream::new(Some(token), Frontier::default()).unwrap();
+    let events =
+        zonedb_protocol::Section { subscription: subscription.id, fresh: false, ops: Default::default() };
+    stream.on_frame(&mut Frame { ended: vec![subscription.id], sections: vec![events], ..Frame::default() });
+    assert_eq!(
+        stream.token().unwrap().subscriptions.len(),
+        1,
+        "it stays in the token while its events go on"
+    );
     stream.on_frame(&mut Frame { ended: vec![subscription.id], ..Frame::default() });
     assert_eq!(stream.token().unwrap().subscriptions, []);
     assert_eq!(Vec::from_iter(stream.open_requests()), [ClientMessage::Subscribe(subscription)]);

@@ -32,7 +32,7 @@ pub const PASSED_AFTER: Duration = Duration::from_millis(1000);
 const CLOSING_REST_MAX: Duration = Duration::from_millis(250);
 /// Each attempt at a frame that waits for a migration reads all that the stream has missed, so it rests in between.
 const MIGRATION_REST: Duration = Duration::from_millis(200);
-/// A result that holds up a connection's other queries is dropped after this long. Its query then misses events.
+/// A result that holds up a connection's other queries is dropped after this long. Its query then misses changes of rows.
 const DROPPED_AFTER: Duration = Duration::from_secs(3);
 /// A client that has seen more of a healthy shard than this gateway can get in this time is sent elsewhere.
 const BEHIND_AFTER: Duration = Duration::from_secs(10);
@@ -714,6 +714,11 @@ impl Connection {
             } else if now - since > STALLED_AFTER {
                 stalled.push(shard);
             }
+        }
+        if !stalled.is_empty() {
+            // Those would hold it up next.
+            let further = self.pace.asked.keys().chain(&self.pace.unclosed);
+            stalled.extend(further.filter(|shard| feeds.is_stalled(now, **shard, STALLED_AFTER)));
         }
         stalled.sort_unstable();
         stalled.dedup();

@@ -31,8 +31,9 @@ use std::mem::offset_of;
 use std::ops::Range;
 use zonedb_edge::Dismissal;
 use zonedb_format::request::{Ask, Presence};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{EdgeId, Frontier, GatewayId, Moment, RowId, SessionId, ShardId, TableId};
-use zonedb_protocol::{ClientMessage, Error, ErrorCode, ForeignIds, Handles, Hello};
+use zonedb_protocol::{ClientMessage, Error, ErrorCode, Features, ForeignIds, Handles, Hello};
 use zonedb_views::stream::Stream;
 use zonedb_views::work::Step;
 
@@ -121,7 +122,10 @@ impl Connection {
         };
         let mut stream =
             Stream::new((admitted.caller, hello.session), trusted(&hello.floors), trusted(&hello.answered));
-        stream.takes_partial_resets = hello.features.has(zonedb_protocol::Features::PARTIAL_RESETS);
+        stream.takes_partial_resets = hello.features.has(Features::PARTIAL_RESETS);
+        // An edge of release 0.5 would leave such a subscription out of its token.
+        stream.takes_events_without_rows = hello.features.has(Features::EVENTS_WITHOUT_ROWS)
+            && cx.map().cluster_version >= ClusterVersion::FOURTH;
         Self {
             id: ids.0,
             client: ids.1,

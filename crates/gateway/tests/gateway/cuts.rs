@@ -162,6 +162,24 @@ fn a_change_costs_a_quiet_zone_one_commit_and_an_idle_world_commits_nothing() {
     assert!(stalls(&world).is_empty());
 }
 
+/// Bug x-stalls-in-calm-play. The first closing is all that the stream needs, so nobody asks the east for the second.
+#[test]
+fn a_zone_is_not_late_for_a_stamp_that_it_was_never_asked_for() {
+    let mut world = watching_both_ends();
+    for words in ["first", "second"] {
+        world.silent.push(EAST);
+        shout(&mut world, 256, words);
+        world.pass_briefly(10);
+        let later = Stamp(world.log(WEST).stamp().0 + 1);
+        world.log(WEST).close(WEST, later);
+        world.pass_briefly(50);
+        world.silent.clear();
+        world.pass(4);
+    }
+    assert_eq!(world.heard(), ["first", "second"]);
+    assert!(stalls(&world).is_empty(), "{:?}", stalls(&world));
+}
+
 #[test]
 fn a_stream_goes_on_once_it_has_unsubscribed_from_the_zone_that_stalls_it() {
     let mut world = watching_both_ends();
@@ -435,6 +453,48 @@ fn a_token_whose_lost_position_a_closing_has_filled_gets_a_reset() {
     world.resume(token, Frontier::default());
     world.pass(1);
     assert_eq!(resets(&world), [Reset::BadToken]);
+}
+
+/// Bug x-stall-told-earlier. The token is bad, and the reset waits for the shared shard before it reads any zone.
+#[test]
+fn a_client_whose_reset_waits_for_the_shared_shard_is_told_of_a_stopped_zone_too() {
+    let mut world = watching_both_ends();
+    world.subscribe("shop", []);
+    world.pass(1);
+    world.stopped.extend([EAST, SHARED]);
+    world.resume(Token { seal: Default::default(), ..world.token() }, Frontier::default());
+    world.pass(4);
+    assert_eq!(stalls(&world), [&[SHARED][..], &[EAST, SHARED]]);
+    world.stopped.clear();
+    world.pass(3);
+    assert_eq!((resets(&world), stalls(&world).last()), (vec![Reset::BadToken], Some(&&[][..])));
+}
+
+#[test]
+fn a_client_is_told_of_both_stopped_zones_that_a_snapshot_needs() {
+    let mut world = watching(WEST, None, &[]);
+    world.stopped.extend([MIDDLE, EAST]);
+    world.subscribe("near", [at(1024)]);
+    world.pass(3);
+    assert_eq!(stalls(&world).last(), Some(&&[MIDDLE, EAST][..]));
+}
+
+/// Bug x-cut-in-a-calm-time. A client that waits for its edge's link is told of no stall.
+#[test]
+fn the_time_for_which_a_zone_was_stopped_does_not_make_a_stream_late() {
+    for (seconds_after, expected) in [(2, &[][..]), (7, &[Reset::Expired])] {
+        let mut world = watching_both_ends();
+        world.pass(6);
+        world.pace = Duration::from_micros(800);
+        world.rig.gateway.on_edge_input(world.rig.now, zonedb_edge::Input::AwaitsLink(world.client));
+        (0..5000).for_each(|_| shout(&mut world, 256, "held up"));
+        world.pass(4);
+        put_up(&mut world, EAST, 7, "back");
+        world.pass(seconds_after);
+        world.rig.gateway.on_edge_input(world.rig.now, zonedb_edge::Input::Drained(world.client));
+        world.pass(2);
+        assert_eq!(resets(&world), expected);
+    }
 }
 
 /// Open bug queries-3001. The west has stamped the crossing before its outage, and commits it only afterwards.

@@ -309,9 +309,13 @@ impl World {
 
     /// The client comes back on a gateway that has no mirrors.
     pub fn resume(&mut self, token: Token, floors: Frontier) {
-        let kept = (std::mem::take(&mut self.rig.answered), self.rig.features);
+        let (kept, version) =
+            ((std::mem::take(&mut self.rig.answered), self.rig.features), self.rig.cluster_version);
         self.rig = Rig::among(vec![None; ZONES], self.schema.clone(), self.configure);
         (self.rig.answered, self.rig.features) = kept;
+        if std::mem::replace(&mut self.rig.cluster_version, version) != version {
+            self.rig.publish(self.schema.clone());
+        }
         (self.rig.token, self.rig.floors, self.feeds, self.told) =
             (Some(token), floors, Vec::new(), Vec::new());
         self.rig.claims = access::Claims { roles: self.roles.clone(), values: Vec::new() }.into();

@@ -1,15 +1,16 @@
 //! Queries of a table whose rows are being migrated.
 
 use crate::logs::{World, at, text};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Game;
 use zonedb_model::{Frontier, ShardId, Value};
-use zonedb_protocol::{Features, Reset, ServerMessage};
+use zonedb_protocol::{ClientMessage, Features, Reset, ServerMessage, SubscriptionId};
 use zonedb_script::Sources;
 
 const HERE: ShardId = ShardId(0);
 const NEXT: ShardId = ShardId(1);
 
-const FIRST: &str = r#"import { migrate, query, t, table } from "zonedb";
+const FIRST: &str = r#"import { event, migrate, query, t, table } from "zonedb";
     export const letter = table({
       id: t.key(), at: t.position(), text: t.string(), next: t.key().optional(), secret: t.u8().default(1),
     });
@@ -20,6 +21,8 @@ const FIRST: &str = r#"import { migrate, query, t, table } from "zonedb";
     export const places = query({}, (q) => near(q, letter.with("at")));
     export const around = query({}, (q) => q.from(letter.with("text")).within(5).of(letter, q.caller));
     export const own = query({}, (q) => q.from(letter.with("text")).keys(q.caller));
+    export const cry = event({ at: t.position(), text: t.string() });
+    export const square = query({}, (q) => q.from(letter, cry).within(50).of(letter, q.caller).nearest(5));
     export const reply = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.caller).next));
     export const chain = query({}, (q) => q.from(letter.with("text")).keys(q.row(letter, q.row(letter, q.caller).next).next));"#;
 const MIGRATION: &str = "export const convert = migrate(letter, () => ({}));";
@@ -284,7 +287,95 @@ fn a_failed_row_holds_up_no_other_snapshot_of_a_publish_or_of_a_reset() {
     }
 }
 
-/// This shows the exception that S6 states for a result that waits for a migration.
+/// The player has the results of `own` and `square`, and a row whose migration has failed then comes into the square.
+fn meeting_a_failed_row(features: Features) -> World {
+    let mut world = World::with_letters(&[(HERE, 500, "mine"), (HERE, 9, "failed")]);
+    world.publish_migration(FIRST);
+    world.migrate(1, &[]);
+    ["own", "square"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    (world.rig.features, world.rig.cluster_version) = (features, ClusterVersion::FOURTH);
+    world.resume(world.token(), Frontier::default());
+    world.pass(1);
+    world.update(world.row("letter", 2, &[("at", at(501))]));
+    world
+}
+
+const WITH_EVENTS: Features = Features(Features::PARTIAL_RESETS.0 | Features::EVENTS_WITHOUT_ROWS.0);
+
+fn cry(world: &mut World, metres: i32, words: &str) {
+    let zone = if metres < 512 { HERE } else { NEXT };
+    world.emit(zone, world.row("cry", 0, &[("at", at(metres)), ("text", text(words))]));
+}
+
+/// Bug x-manual-limits.
+#[test]
+fn a_result_that_waits_for_a_migration_misses_no_event_and_shows_no_row() {
+    let mut world = meeting_a_failed_row(WITH_EVENTS);
+    cry(&mut world, 500, "before the drop");
+    world.pass(5);
+    assert_eq!(world.dropped(), [2]);
+    assert!(world.frames().any(|it| !it.ended.is_empty() && it.keeps_events_of(it.ended[0])));
+    cry(&mut world, 520, "from the next zone");
+    cry(&mut world, 430, "too far");
+    world.update(world.row("letter", 1, &[("at", at(460))]));
+    cry(&mut world, 430, "after a step");
+    world.write(1, "only once");
+    world.expect(&[HERE], &["before the drop", "only once", "from the next zone", "after a step"]);
+
+    cry(&mut world, 460, "while away");
+    world.resume(world.token(), Frontier::default());
+    world.expect(&[HERE], &["while away"]);
+    world.migrate(2, &[]);
+    cry(&mut world, 460, "with the snapshot");
+    world.pass(1);
+    cry(&mut world, 460, "afterwards");
+    world.expect(&[], &["while away", "with the snapshot", "only once", "failed", "afterwards"]);
+    assert!(world.dropped().is_empty());
+}
+
+#[test]
+fn only_a_client_that_asks_gets_events_without_a_result() {
+    for resumes_without in [false, true] {
+        let mut world =
+            meeting_a_failed_row(if resumes_without { WITH_EVENTS } else { Features::PARTIAL_RESETS });
+        world.pass(5);
+        if resumes_without {
+            world.resume_with_partial_resets();
+            world.pass(5);
+        }
+        cry(&mut world, 500, "missed");
+        world.expect(&[HERE], &[]);
+        assert_eq!(world.dropped(), [2]);
+        assert!(world.frames().all(|it| it.sections.iter().all(|it| it.subscription.0 != 2)));
+    }
+}
+
+#[test]
+fn events_without_a_result_end_with_their_subscription_and_with_a_reset() {
+    for is_reset in [false, true] {
+        let mut world = meeting_a_failed_row(WITH_EVENTS);
+        world.pass(5);
+        if is_reset {
+            world.write(1, "beyond the retention");
+            world.log(HERE).trimmed = world.head(HERE).1.0 as usize;
+            world.resume(world.token(), Frontier::default());
+        } else {
+            world.told.clear();
+            world.send(ClientMessage::Unsubscribe(SubscriptionId(2)));
+        }
+        world.pass(6);
+        cry(&mut world, 500, "missed");
+        world.pass(1);
+        assert_eq!(world.frames().any(|it| it.reset.is_some()), is_reset);
+        assert!(world.frames().all(|it| it.sections.iter().all(|it| it.subscription.0 != 2)));
+        world.migrate(2, &[]);
+        world.pass(1);
+        assert_eq!(world.heard().contains(&"failed".to_owned()), is_reset);
+    }
+}
+
+/// This shows the exception that S6 states for the rows of a result that waits for a migration.
 #[test]
 #[should_panic(expected = "an unchanged query has missed a change")]
 fn a_result_that_meets_a_failed_row_misses_no_change_itself() {

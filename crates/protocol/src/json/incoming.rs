@@ -54,6 +54,7 @@ struct JsonHello {
     connection: Option<u64>,
     redirected: bool,
     partial_resets: bool,
+    events_without_rows: bool,
     queue: bool,
     token: Option<String>,
     #[serde(deserialize_with = "whole")]
@@ -167,7 +168,9 @@ impl Translator {
             answered,
             token,
             features: Features(
-                bit(hello.partial_resets, Features::PARTIAL_RESETS) | bit(hello.queue, Features::QUEUE),
+                bit(hello.partial_resets, Features::PARTIAL_RESETS)
+                    | bit(hello.events_without_rows, Features::EVENTS_WITHOUT_ROWS)
+                    | bit(hello.queue, Features::QUEUE),
             ),
         })
     }

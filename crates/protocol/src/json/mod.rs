@@ -45,7 +45,7 @@ pub struct Translator {
     subscriptions: BTreeMap<SubscriptionId, (Subscription, Begun)>,
     /// Those of them that the client has ended. A frame that lists any other drops only its result.
     unwanted: BTreeSet<SubscriptionId>,
-    /// The highest position of every shard that any frame has named.
+    /// The last position of every shard that any frame has named.
     seen: Frontier,
     seal: Vec<u8>,
     /// The latest time at which a call has come.
@@ -85,14 +85,15 @@ impl Translator {
             self.subscriptions.entry(section.subscription).and_modify(|(_, begun)| *begun = true);
         }
         for id in &frame.ended {
-            self.subscriptions.entry(*id).and_modify(|(_, begun)| *begun = false);
+            self.subscriptions.entry(*id).and_modify(|(_, begun)| *begun = frame.keeps_events_of(*id));
             if self.unwanted.remove(id) {
                 self.subscriptions.remove(id);
                 self.objections.take(objections::Request::Subscription(*id));
             }
         }
+        // A position goes back only if the token's was ahead of the log, and no gateway could reach that as a floor.
         for (shard, position) in frame.frontier.iter().chain(frame.left.iter()) {
-            self.seen.raise(shard, position);
+            self.seen.set(shard, position);
         }
         frame.update_seal(&mut self.seal);
         let begun = self.subscriptions.values().filter(|(_, begun)| *begun);
@@ -106,4 +107,18 @@ impl Translator {
         floors.retain(|shard| token.is_none() || !frame.frontier.contains(shard));
         BookmarkText::new(Bookmark { known: self.known, floors, token })
     }
+}
+
+#[test]
+fn a_position_that_was_ahead_of_the_log_does_not_become_a_floor() {
+    use zonedb_model::{Position, ShardId};
+    let at = |position| Frontier::from_iter([(ShardId(0), Position(position))]);
+    let mut translator = Translator { seen: at(900), ..Translator::new(SessionId(1)) };
+    translator.token_after(&Frame {
+        reset: Some(crate::Reset::BadToken),
+        frontier: at(5),
+        ..Frame::default()
+    });
+    translator.token_after(&Frame { left: at(6), ..Frame::default() });
+    assert_eq!(translator.seen, at(6));
 }

@@ -114,6 +114,18 @@ impl Handles {
     }
 }
 
+impl Ops {
+    /// The events among the full and prepared ops that a gateway has made.
+    pub fn only_events(&self) -> Self {
+        let (mut full, mut events) = (Vec::new(), Vec::new());
+        Handles::default().section(SubscriptionId(0)).put_ops(&self.0, &mut full);
+        let full = Self(full.into());
+        let ops = full.iter().map(|op| op.expect(PACKED));
+        ops.filter(|op| matches!(op, Op::Event { .. })).for_each(|op| op.pack(ColumnSet::ALL, &mut events));
+        Self(events.into())
+    }
+}
+
 /// Writes one section of changes as its client is sent it.
 pub struct SectionWriter<'h> {
     /// `None` if the client takes no short forms.

@@ -98,6 +98,8 @@ impl Stream {
         let mirrors = request.mirrors;
         let mut waits = self.shared(mirrors).wait().map_or(Vec::new(), |wait| vec![wait]);
         if !waits.is_empty() && self.shared(mirrors).is_needed() {
+            // The shared shard comes last, so that it stays the one that the client is told of first.
+            waits.splice(..0, waits_beyond_shared_shard(self, request, workbench));
             return Outcome::Wait(waits);
         }
         let mut underway = match self.underway.take() {
@@ -217,8 +219,10 @@ impl Stream {
                         self.starting.note_heads(&self.frontier, &terms.joining, mirrors);
                         self.thin_sources(mirrors, request.limits.anchors)?;
                         // A source that has just been settled may need a later version of the shared tables.
-                        if let Some(wait) =
-                            self.shared(mirrors).wait().filter(|_| self.shared(mirrors).is_needed())
+                        if let Some(wait) = self
+                            .shared(mirrors)
+                            .wait()
+                            .filter(|_| !terms.is_trial && self.shared(mirrors).is_needed())
                         {
                             return Err(Stop::Wait(vec![wait]));
                         }
@@ -233,7 +237,7 @@ impl Stream {
                 }
             };
             let current = draft.as_mut().expect("it has an end");
-            let Err(stop) = current.proceed(self, &end, terms.cap, request, workbench) else {
+            let Err(stop) = current.proceed(self, &end, terms, request, workbench) else {
                 return Ok(end);
             };
             let ends_too_soon =
@@ -393,6 +397,7 @@ impl Stream {
                     self.starting.queries.remove(index.expect("a draft has no ended subscription"));
                 self.starting.made_at.remove(&part.id);
                 workbench.share_projections(&mut query.plan);
+                self.live.retain(|listener| listener.subscription.id != part.id);
                 self.live.insert(place, Query { answered: None, ..query });
             }
             for (binding, walk) in self.live[place].bindings.iter_mut().zip(&mut part.walks) {
@@ -401,7 +406,7 @@ impl Stream {
                 }
                 std::mem::swap(binding, &mut walk.binding);
             }
-            let Query { bands, bindings, .. } = &mut self.live[place];
+            let Query { bands, bindings, is_listener, .. } = &mut self.live[place];
             for (index, walk) in part.walks.iter_mut().enumerate() {
                 // The rim of a selection that has no centre describes no place.
                 let is_kept = !is_reshaped && bindings[index].target.region().circle.is_some();
@@ -410,8 +415,9 @@ impl Stream {
                     bands[index].set(Kept::new(band, FrontierHash::of(draft.end.iter())));
                 }
             }
-            if part.is_snapshot || !part.ops.is_empty() {
-                let ops = Ops(std::mem::take(&mut part.ops));
+            let ops = Ops(std::mem::take(&mut part.ops));
+            let ops = if *is_listener { ops.only_events() } else { ops };
+            if part.is_snapshot || !ops.0.is_empty() {
                 sections.push(Section { subscription: part.id, fresh: part.is_snapshot, ops });
             }
         }
@@ -430,6 +436,20 @@ impl Stream {
         }
         Ok(())
     }
+}
+
+/// What else the snapshots of a stalled stream will wait for. Its client must hear of a stopped zone too, and would
+/// otherwise wait for another second once the shared shard no longer holds it up (ST1).
+#[cold]
+fn waits_beyond_shared_shard(stream: &mut Stream, request: &Request, workbench: &mut Workbench) -> Vec<Wait> {
+    if !stream.starting.is_stalled || !stream.frontier.is_empty() {
+        return Vec::new();
+    }
+    let terms = Terms { with_snapshots: true, is_trial: true, ..Terms::default() };
+    let stop = stream.work_on(&mut Underway { terms, draft: None }, request, workbench).err();
+    stream.discard_work();
+    let waits = if let Some(Stop::Wait(waits)) = stop { waits } else { Vec::new() };
+    waits.into_iter().filter(|wait| matches!(wait, Wait::Mirrors(_) | Wait::Closing(_))).collect()
 }
 
 /// Returns where a frame ends in the shards that its `next` frontier lacks.
@@ -454,14 +474,14 @@ pub(super) fn leave_shards(
 pub(super) fn make_frame(
     stream: &mut Stream,
     left: Frontier,
-    sections: Vec<Section>,
+    mut sections: Vec<Section>,
     request: &Request,
     workbench: &mut Workbench,
 ) -> Frame {
     left.iter().for_each(|(shard, position)| stream.floors.raise(shard, position));
     stream.owes_frame = false;
     stream.cut.clear();
-    let (reset, ended) = (stream.reset.take(), stream.take_ended());
+    let (reset, ended) = (stream.reset.take(), stream.take_ended(&mut sections));
     let seal = stream.seal(request, workbench);
     Frame { reset, frontier: stream.frontier.clone(), left, seal, sections, ended }
 }

@@ -35,6 +35,8 @@ const SNAPSHOTS_A_TRANSACTION: usize = 4;
 #[derive(Clone, Default)]
 pub struct Terms {
     pub with_snapshots: bool,
+    /// The draft only finds out what it lacks, and writes no snapshot.
+    pub is_trial: bool,
     /// Why the snapshots are left out, if a draft with them has been tried.
     pub postponed: Vec<Wait>,
     /// The frame has no transaction stamped after this, unless a floor or the start of a mirror is later.
@@ -260,8 +262,7 @@ impl Draft {
 
     /// Whether it has a part for a subscription that the stream lacks.
     pub fn has_ended_part(&self, stream: &Stream) -> bool {
-        let is_starting = |id| stream.starting.queries.iter().any(|query| query.subscription.id == id);
-        self.parts.iter().any(|part| !stream.live.has(part.id) && !is_starting(part.id))
+        self.parts.iter().any(|part| part.query_in(stream).is_none())
     }
 
     /// Leaves out a subscription.
@@ -271,12 +272,18 @@ impl Draft {
         self.has_lost_part = true;
     }
 
+    /// Leaves these snapshots for a later frame.
+    fn put_off(&mut self, ids: &[SubscriptionId]) {
+        self.parts.retain(|part| !(part.is_snapshot && ids.contains(&part.id)));
+        self.has_lost_part |= !ids.is_empty();
+    }
+
     /// Works until the draft is finished.
     pub fn proceed<'a>(
         &mut self,
         stream: &Stream,
         end: &Cut<'a>,
-        cap: Option<Stamp>,
+        &Terms { cap, is_trial, .. }: &Terms,
         request: &Request<'a>,
         workbench: &mut Workbench,
     ) -> Result<(), Stop> {
@@ -298,7 +305,7 @@ impl Draft {
                 request.check_budget()?;
             }
         }
-        if is_written { Ok(()) } else { self.close(stream, end, request, workbench) }
+        if is_written || is_trial { Ok(()) } else { self.close(stream, end, request, workbench) }
     }
 
     fn walk<'a>(
@@ -322,7 +329,7 @@ impl Draft {
                 &mut Reader { stream, request, start: &self.start, end, cap, findings: &mut self.findings };
             room += part.bytes();
             let known = (reader.findings.mirrors.len(), reader.findings.rows.len());
-            let result = part.walk(stream.query(part.id), reader, room, workbench);
+            let result = part.walk(stream.query(part), reader, room, workbench);
             if part.is_snapshot {
                 let lacking = reader.findings.mirrors[known.0..].iter().map(|want| want.shard);
                 let stuck =
@@ -334,9 +341,9 @@ impl Draft {
             }
             match result {
                 Err(Stop::TooLarge) if stream.stride == 0 => {
-                    self.too_large.push(part.id);
-                    self.has_lost_part = true;
-                    self.parts.remove(index);
+                    let id = part.id;
+                    self.remove(id);
+                    self.too_large.push(id);
                     return self.walk(stream, end, cap, request, workbench);
                 }
                 // What the walk has found after its first lack may not be true of the frame that is made in the end.
@@ -346,15 +353,9 @@ impl Draft {
             room = room.saturating_sub(part.bytes());
             if index >= first_snapshot && index + 1 == self.parts.len() && !reader.is_probing() {
                 let waiting = stream.check_row_transfers(end, &self.parts);
-                waiting
-                    .map_err(|wait| with_closing(wait, end, request))?
-                    .into_iter()
-                    .for_each(|id| self.remove(id));
+                self.put_off(&waiting.map_err(|wait| with_closing(wait, end, request))?);
                 let waiting = migrations::check_snapshots(stream, end, &self.parts, grid);
-                waiting
-                    .map_err(|wait| with_closing(wait, end, request))?
-                    .into_iter()
-                    .for_each(|id| self.remove(id));
+                self.put_off(&waiting.map_err(|wait| with_closing(wait, end, request))?);
             }
             request.check_budget()?;
         }
@@ -378,7 +379,7 @@ impl Draft {
             return Ok(());
         }
         let count = |part: &Part| part.bindings(stream).flat_map(|(it, binding)| binding.anchors(it)).count();
-        let grown = self.parts.iter().rfind(|part| count(part) > stream.query(part.id).anchor_count());
+        let grown = self.parts.iter().rfind(|part| count(part) > stream.query(part).anchor_count());
         grown.map_or(Ok(()), |part| Err(Wait::TooManyRows(part.id).into()))
     }
 
@@ -402,7 +403,7 @@ impl Draft {
         let cuts = Cuts { before, after, is_reshaped, grid: request.mirrors.grid() };
         let (mut index, mut has_worked) = (0, false);
         while let Some(part) = self.parts.get(index) {
-            let (id, is_snapshot, query) = (part.id, part.is_snapshot, stream.query(part.id));
+            let (id, is_snapshot, query) = (part.id, part.is_snapshot, stream.query(part));
             if self.parts[index].is_closed(query, cuts) {
                 index += 1;
                 continue;
@@ -431,6 +432,8 @@ impl Draft {
                 Err(Stop::TooLarge) if is_snapshot || stream.stride == 0 => {
                     self.remove(id);
                     self.too_large.push(id);
+                    // A listener's part has gone too.
+                    index = 0;
                 }
                 result => result?,
             }

@@ -104,7 +104,8 @@ impl Stream {
         self.frontier.retain(|shard| !left.contains(shard));
         self.unchecked.retain(|shard| !left.contains(*shard));
         left.iter().for_each(|(shard, position)| self.floors.raise(shard, position));
-        let (seal, ended) = (self.seal(request, workbench), self.take_ended());
-        Some(Frame { frontier: self.frontier.clone(), left, seal, ended, ..Frame::default() })
+        let mut sections = Vec::new();
+        let (seal, ended) = (self.seal(request, workbench), self.take_ended(&mut sections));
+        Some(Frame { frontier: self.frontier.clone(), left, seal, sections, ended, reset: None })
     }
 }

@@ -40,7 +40,7 @@ pub(super) fn check_snapshots(
             .shards()
             .next()
             .filter(|_| stream.starting.made_at.get(&part.id) > Some(&stream.starting.has_games_until));
-        let behind = || unmigrated_shard(stream.query(part.id), parts, &[], end, grid);
+        let behind = || unmigrated_shard(stream.query(part), std::slice::from_ref(part), &[], end, grid);
         let Some(shard) = doubted.or_else(behind) else { continue };
         rare!("gateway: a snapshot waits for a migration");
         waiting.push(part.id);
@@ -68,10 +68,15 @@ pub(super) fn check_live_queries(stream: &Stream, end: &Cut, draft: &Draft, grid
     Ok(())
 }
 
+/// A listener shows no row. One that it leaves out of a nearest K or a limit can only let more events in.
+fn requirements_of(query: &Query) -> impl Iterator<Item = &Requirement> {
+    query.plan.requirements.iter().filter(|it| it.aims || !query.is_listener)
+}
+
 /// Whether the frame has such a change anywhere that the query's scope has been. A row that has only come into the present
 /// scope is no loss, since its migration shows it.
 fn has_had_unreadable_change(query: &Query, moved: &[Anchor], draft: &Draft, end: &Cut, grid: &Grid) -> bool {
-    query.plan.requirements.iter().filter(|it| !it.aims).any(|requirement| {
+    requirements_of(query).filter(|it| !it.aims).any(|requirement| {
         let scopes = LazyCell::new(|| scopes_during(query, requirement.selection, moved, draft, end, grid));
         let is_lost = |id, site, is_new: bool| {
             end.work.add(Step::Point, scopes.len());
@@ -126,7 +131,7 @@ fn start_in(mirror: &Mirror, draft: &Draft, end: &Cut) -> Position {
     })
 }
 
-/// A steady frame may have none.
+/// A steady frame may have none. A listener's part comes before that of its snapshot.
 fn walk_of<'p>(query: &Query, selection: usize, parts: &'p [Part]) -> Option<&'p Walk> {
     parts.iter().find(|part| part.id == query.subscription.id)?.walks.get(selection)
 }
@@ -140,23 +145,21 @@ fn unmigrated_shard(
     end: &Cut,
     grid: &Grid,
 ) -> Option<ShardId> {
-    query.plan.requirements.iter().find_map(
-        |requirement @ &Requirement { selection, table, revision, .. }| {
-            let mut scope = None;
-            end.iter().find_map(|(mirror, position)| {
-                let index = mirror.unmigrated((table, revision), position, end.work)?;
-                let scope = scope.get_or_insert_with(|| {
-                    let walk = walk_of(query, selection, parts);
-                    let binding = walk.map_or(&query.bindings[selection], |walk| &walk.binding);
-                    match &binding.named {
-                        Some(named) if requirement.aims => Target::Keys(named.through[..].into()),
-                        _ => whole_target(&query.plan.selections[selection], binding, moved, grid),
-                    }
-                });
-                has_unmigrated(scope, requirement, &index, (mirror, position), end).then_some(mirror.shard)
-            })
-        },
-    )
+    requirements_of(query).find_map(|requirement @ &Requirement { selection, table, revision, .. }| {
+        let mut scope = None;
+        end.iter().find_map(|(mirror, position)| {
+            let index = mirror.unmigrated((table, revision), position, end.work)?;
+            let scope = scope.get_or_insert_with(|| {
+                let walk = walk_of(query, selection, parts);
+                let binding = walk.map_or(&query.bindings[selection], |walk| &walk.binding);
+                match &binding.named {
+                    Some(named) if requirement.aims => Target::Keys(named.through[..].into()),
+                    _ => whole_target(&query.plan.selections[selection], binding, moved, grid),
+                }
+            });
+            has_unmigrated(scope, requirement, &index, (mirror, position), end).then_some(mirror.shard)
+        })
+    })
 }
 
 /// The rows among which a selection's filters, its limit and its nearest K choose.

@@ -29,6 +29,7 @@ pub mod group;
 mod heard;
 mod kept;
 mod leaving;
+mod listening;
 mod live;
 mod locate;
 mod merge;
@@ -72,6 +73,7 @@ use binding::Binding;
 use draft::{Draft, Terms};
 use follow::Anchor;
 use kept::Kept;
+use part::Part;
 use searches::Sighting;
 use smallvec::SmallVec;
 use starting::Turn;
@@ -116,6 +118,8 @@ pub struct Stream {
     cut: Vec<SubscriptionId>,
     /// The client lets a frame replace some of its results while the others go on.
     pub takes_partial_resets: bool,
+    /// It goes on taking a subscription's events while that has no result. See [`listening`].
+    pub takes_events_without_rows: bool,
     last_seal: token::LastSeal,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
@@ -159,6 +163,8 @@ pub struct Query {
     /// Until then too: the stream's round when it was started.
     round: u64,
     turn: Turn,
+    /// Its client has no result, and is sent only its events. See [`listening`].
+    is_listener: bool,
 }
 
 impl Query {
@@ -171,6 +177,7 @@ impl Query {
             answered: None,
             round: 0,
             turn: Turn::Waiting,
+            is_listener: false,
         }
     }
 
@@ -209,16 +216,14 @@ impl Stream {
     }
 
     pub fn subscriptions(&self) -> impl Iterator<Item = &Query> {
-        self.live.iter().chain(&self.starting.queries).chain(&self.behind_reset)
+        let with_results = self.live.iter().filter(|query| !query.is_listener);
+        with_results.chain(&self.starting.queries).chain(&self.behind_reset)
     }
 
-    /// For a subscription that is live or starting.
+    /// The live or starting query of a draft's part.
     #[inline]
-    fn query(&self, id: SubscriptionId) -> &Query {
-        let live =
-            self.live.binary_search_by_key(&id, |query| query.subscription.id).map(|index| &self.live[index]);
-        let starting = || self.starting.queries.iter().find(|query| query.subscription.id == id);
-        live.ok().or_else(starting).expect("a draft is checked before it goes on")
+    fn query(&self, part: &Part) -> &Query {
+        part.query_in(self).expect("a draft is checked before it goes on")
     }
 
     #[inline]
@@ -355,9 +360,9 @@ impl Stream {
     fn take_query(&mut self, id: SubscriptionId) -> Option<Query> {
         let take =
             |queries: &mut Vec<Query>| queries.extract_if(.., |query| query.subscription.id == id).next();
-        let removed = take(&mut self.live)
-            .or_else(|| take(&mut self.starting.queries))
-            .or_else(|| take(&mut self.behind_reset))?;
+        // A listener's subscription is starting too.
+        let [live, starting] = [&mut *self.live, &mut self.starting.queries].map(take);
+        let removed = starting.or(live).or_else(|| take(&mut self.behind_reset))?;
         self.awaited = None;
         self.starting.made_at.remove(&id);
         self.spans_migration.take_if(|other| *other == id);
@@ -426,7 +431,7 @@ impl Stream {
         self.starting.release_snapshots(|_| true);
         (self.is_unverified, self.unchecked, self.reach_searches) = (false, Vec::new(), None);
         self.last_seal.outdate();
-        for query in std::mem::take(&mut *self.live) {
+        for query in std::mem::take(&mut *self.live).into_iter().filter(|query| !query.is_listener) {
             self.cut.push(query.subscription.id);
             self.start(query.subscription, query.plan);
         }

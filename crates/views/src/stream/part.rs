@@ -64,6 +64,15 @@ impl Part {
         matches!(self.stage, Stage::Closed)
     }
 
+    /// Its live or starting query, unless that has ended. A listener's subscription has both.
+    #[inline]
+    pub fn query_in<'s>(&self, Stream { live, starting, .. }: &'s Stream) -> Option<&'s Query> {
+        if self.is_snapshot {
+            return starting.queries.iter().find(|query| query.subscription.id == self.id);
+        }
+        live.binary_search_by_key(&self.id, |query| query.subscription.id).ok().map(|index| &live[index])
+    }
+
     fn is_new(&self) -> bool {
         matches!(self.stage, Stage::New)
     }
@@ -84,7 +93,7 @@ impl Part {
         &'s self,
         stream: &'s Stream,
     ) -> impl Iterator<Item = (&'s Selection, &'s Binding)> + Clone {
-        let selections = stream.query(self.id).plan.selections.iter().zip(&self.walks);
+        let selections = stream.query(self).plan.selections.iter().zip(&self.walks);
         selections.map(|(selection, Walk { binding, .. })| (binding.aimed(selection), binding))
     }
 

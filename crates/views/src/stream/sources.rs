@@ -50,7 +50,7 @@ impl Stream {
         let (snapshots, mut owners, mut waiting) =
             (parts.iter().filter(|it| it.is_snapshot), Vec::new(), Vec::new());
         for part in snapshots.clone().filter(|part| !self.cut.contains(&part.id)) {
-            let Some(answered) = self.query(part.id).answered.as_deref() else { continue };
+            let Some(answered) = self.query(part).answered.as_deref() else { continue };
             owners.extend(
                 part.bindings(self).filter_map(|(_, it)| Some((it.target.owner()?, part.id, answered))),
             );

@@ -8,13 +8,13 @@
 use super::draft::Terms;
 use super::request::Stop;
 use super::searches::Search;
-use super::{Closing, Query, Request, Sighting, Stream, Wait};
+use super::{Closing, Query, Request, Sighting, Stream, Wait, listening};
 use crate::plan::Scope;
 use crate::{Mirrors, Want};
 use std::collections::BTreeMap;
 use zonedb_format::FeedFilter;
 use zonedb_model::{FastSet, Frontier, Moment, RowId, ShardId, Stamp, rare};
-use zonedb_protocol::{Reset, SubscriptionId};
+use zonedb_protocol::{Reset, Section, SubscriptionId};
 
 /// A stream's subscriptions that wait for their snapshots, and its searches.
 #[derive(Default)]
@@ -219,11 +219,13 @@ impl Stream {
     fn drop_result(&mut self, id: SubscriptionId) {
         self.discard_work();
         if self.live.has(id)
+            && !listening::begin(self, id)
             && let Some(query) = self.remove(id)
         {
             self.start(query.subscription, query.plan);
         }
         self.cut.retain(|other| *other != id);
+        self.dropped.retain(|other| *other != id);
         self.dropped.push(id);
         let is_kept = |other: &SubscriptionId| *other == id || self.maybe_forgotten.contains(other);
         self.maybe_forgotten = self.subscriptions().map(|it| it.subscription.id).filter(is_kept).collect();
@@ -231,9 +233,10 @@ impl Stream {
     }
 
     /// A frame's `ended`. A snapshot that has come in time replaces its result by itself.
-    pub(super) fn take_ended(&mut self) -> Vec<SubscriptionId> {
+    pub(super) fn take_ended(&mut self, sections: &mut Vec<Section>) -> Vec<SubscriptionId> {
         let (mut ended, dropped) = (std::mem::take(&mut self.ended), std::mem::take(&mut self.dropped));
         ended.extend(dropped.into_iter().filter(|id| self.starting().any(|it| it.id == *id)));
+        listening::announce(&self.live, &ended, sections);
         ended
     }
 }

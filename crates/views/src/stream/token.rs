@@ -22,6 +22,8 @@ use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 /// A seal's horizon is this many microseconds beyond the latest transaction of its frontier.
 pub const SEAL_LASTS: u64 = 1_000_000;
+/// This follows the bindings of a listener.
+const LISTENER: u8 = 1;
 /// No mirror holds this many positions, so a claim of more than this beyond a seal is refused without reading any.
 const CLAIM_MAX: u64 = 1 << 30;
 
@@ -127,6 +129,7 @@ impl SealedQuery {
         let checksum = keys.checksum(subscription, scratch);
         scratch.clear();
         append_bindings(query, scratch);
+        scratch.extend(query.is_listener.then_some(LISTENER));
         Self {
             id: subscription.id,
             checksum,
@@ -140,17 +143,18 @@ impl SealedQuery {
         self.id == subscription.id && self.checksum == keys.checksum(subscription, &mut Vec::new())
     }
 
-    /// Returns the query's bindings and gives `plan` its requirements, unless that plan means something else.
+    /// Returns the query's bindings and whether it is a listener, and gives `plan` its requirements, unless that plan
+    /// means something else.
     fn resume(
         &self,
         plan: &mut Plan,
         keys: &TokenKeys,
         anchors: &[Anchor],
         grid: &Grid,
-    ) -> Option<Vec<Binding>> {
+    ) -> Option<(Vec<Binding>, bool)> {
         let mut bytes = &self.bindings[..];
         let bindings = take_bindings(plan, &mut bytes, anchors, grid)?;
-        if !bytes.is_empty() || self.fingerprint != keys.fingerprint(plan) {
+        if !matches!(bytes, [] | [LISTENER]) || self.fingerprint != keys.fingerprint(plan) {
             return None;
         }
         let requirements =
@@ -158,7 +162,7 @@ impl SealedQuery {
         if *requirements != plan.requirements {
             plan.require(requirements.clone(), &keys.secret);
         }
-        Some(bindings)
+        Some((bindings, bytes == [LISTENER]))
     }
 }
 
@@ -395,6 +399,8 @@ impl Stream {
             let bindings = queries.iter_mut().map(|(subscription, plan)| {
                 let sealed = state.queries.iter().find(|it| it.id == subscription.id)?;
                 let bindings = sealed.resume(plan, keys, &anchors, grid);
+                let bindings =
+                    bindings.filter(|(_, is_listener)| !is_listener || self.takes_events_without_rows);
                 let may_be_replaced = self.takes_partial_resets && sealed.is_for(subscription, keys);
                 (bindings.is_some() || may_be_replaced).then_some(bindings)
             });
@@ -414,8 +420,14 @@ impl Stream {
         self.last_seal.entangled =
             shards.filter_map(|(shard, is_entangled)| is_entangled.then_some(shard)).collect();
         for ((subscription, plan), bindings) in queries.into_iter().zip(bindings) {
-            if let Some(bindings) = bindings {
-                self.live.push(Query::new(subscription, plan, bindings));
+            if let Some((bindings, is_listener)) = bindings {
+                if is_listener {
+                    if !admits(&subscription, &plan) {
+                        continue;
+                    }
+                    self.start(subscription.clone(), plan.clone());
+                }
+                self.live.push(Query { is_listener, ..Query::new(subscription, plan, bindings) });
             } else if admits(&subscription, &plan) {
                 rare!("gateway: a token has a query that has been redefined");
                 self.cut.push(subscription.id);

@@ -134,3 +134,51 @@ async fn a_script_in_json_hears_events_and_none_can_be_loaded() {
     let errors = String::from_utf8(cluster.cli(&["load", "rows.jsonl"]).await.stderr).unwrap();
     assert!(errors.contains("`whisper` is an event"), "{errors}");
 }
+
+/// Bug x-manual-limits. Player 2's migration fails, and the listener then walks up to it.
+#[tokio::test]
+async fn no_event_is_missed_while_a_result_waits_for_a_migration_and_its_gateway_is_killed() {
+    const GAME: &str = r#"import { call, event, migrate, query, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position(), level: t.u8().default(1) });
+        export const line = event({ at: t.position(), text: t.string() });
+        export const go = call(player, { to: t.point() }, (ctx, { to }) => {
+          if (ctx.get(player, ctx.key)) ctx.update(player, ctx.key, { at: to });
+          else ctx.insert(player, { id: ctx.key, at: to });
+        });
+        export const say = call(player, { text: t.string() }, (ctx, { text }) => {
+          ctx.emit(line, { at: ctx.get(player, ctx.key).at, text });
+        });
+        export const own = query({}, (q) => q.from(player).keys(q.caller));
+        export const around = query({}, (q) => q.from(player, line).within(10).of(player, q.caller));"#;
+    let migrating =
+        |body| format!("{GAME} export const raise = migrate(player, (old) => {{ {body} return {{}}; }});");
+    let game = zonedb_script::compile(&Sources::single(GAME), None).unwrap();
+    let mut cluster =
+        Cluster::start(Shape { game: Some(game), gateways: 2, edges: 1, ..Shape::default() }).await;
+    commit(&cluster.client(Key(2)).await, "go", json!({ "to": { "x": 50, "y": 5 } })).await;
+    crate::types::publish(&cluster, &migrating("if (old.id === 2) throw new Error('stuck');")).await;
+    let listener = Listener::at(&cluster, 1, (5.0, 5.0)).await;
+    let own = listener.client.subscribe("own", json!({})).await.unwrap();
+    commit(&listener.client, "go", json!({ "to": { "x": 45, "y": 5 } })).await;
+
+    let mut said = Vec::new();
+    for round in 0..4 {
+        match round {
+            1 | 2 => {
+                cluster.gateways[round - 1].kill();
+                cluster.gateways[round - 1].start();
+            }
+            3 => crate::types::publish(&cluster, &migrating("")).await,
+            _ => {}
+        }
+        for _ in 0..20 {
+            said.push(said.len().to_string());
+            commit(&listener.client, "say", json!({ "text": said.last() })).await;
+        }
+        assert_eq!(listener.hears("line", said.len()).await, said);
+        assert!(round == 3 || listener.subscription.rows().is_empty());
+        assert_eq!(own.rows().len(), 1);
+        cluster.wait_ready().await;
+    }
+    eventually("the snapshot", async || (listener.subscription.rows().len() == 2).then_some(())).await;
+}
