@@ -23,6 +23,8 @@ use tokio_rustls::rustls::ServerConfig;
 /// lets all of a process's clients come back at once, and the lower one fits in the files set aside.
 const HANDSHAKES_MIN: usize = 256;
 const HANDSHAKES_MAX: usize = 16_384;
+/// So many WebSockets beyond the limit may wait for their workers, which may make room for them by closing strangers'.
+const ARRIVALS_BEYOND_MAX: usize = 64;
 /// Plain HTTP requests in progress. Each holds a socket, and perhaps a file.
 const REQUESTS_MAX: usize = 256;
 /// Longer than a gateway's 10 s for a call and then 30 s for its exchange, so that a call over HTTP is told *unknown*.
@@ -79,6 +81,13 @@ impl Opener {
             source = own;
         }
         match request {
+            // A worker that is late takes no arrivals, and each of those holds a file.
+            Request::WebSocket { .. } if self.connections() >= self.connections_max + ARRIVALS_BEYOND_MAX => {
+                let response =
+                    request::refusal("503 Service Unavailable", "this server has too many connections");
+                self.refuse(stream, address, &source, &response).await;
+                Err(ErrorKind::QuotaExceeded.into())
+            }
             Request::WebSocket { response, subprotocol, length } => {
                 let (transport, early_bytes) = (stream.into_transport(), bytes.split_off(length));
                 self.hand_over(Arrival { transport, address, subprotocol, response, early_bytes }, source);
@@ -114,6 +123,11 @@ impl Opener {
         _ = self.as_handshake(address, source.in_turns(rest)).await;
     }
 
+    /// The WebSockets that the workers have, or have been handed.
+    fn connections(&self) -> usize {
+        self.workers.iter().map(Worker::connections).sum()
+    }
+
     fn admit(&self, address: IpAddr) -> io::Result<Source> {
         let admit = if self.proxies.has(address) { Sources::admit_proxy } else { Sources::admit };
         Ok(admit(&self.sources, Instant::now(), Network::of(address)).ok_or(ErrorKind::QuotaExceeded)?)
@@ -125,7 +139,7 @@ impl Opener {
         address: IpAddr,
         work: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let free = self.connections_max.saturating_sub(self.workers.iter().map(Worker::connections).sum());
+        let free = self.connections_max.saturating_sub(self.connections());
         let place = self.handshakes.enter(Network::of(address), free.clamp(HANDSHAKES_MIN, HANDSHAKES_MAX));
         timeout(PATIENCE, place.hold(work)).await?.ok_or(ErrorKind::QuotaExceeded)?
     }
@@ -218,6 +232,28 @@ mod tests {
             status
         };
         assert_eq!(tokio::join!(status(&opener, ""), second), (Some(504), Some(429)));
+    }
+
+    /// The bug brink-8. The worker takes none of them.
+    #[tokio::test]
+    async fn websockets_do_not_pile_up_before_a_late_worker() {
+        let (worker, _inlet) = crate::sockets::inlet::pair(1).unwrap();
+        let opener = Opener { workers: vec![worker], ..opener(Router::new(), &[], Limits::default()) };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let request = format!(
+            "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\
+             Sec-WebSocket-Protocol: {}\r\n\r\n",
+            zonedb_protocol::Subprotocol::BINARY.name
+        );
+        for count in 0..2 * ARRIVALS_BEYOND_MAX {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            client.write_all(request.as_bytes()).await.unwrap();
+            client.shutdown().await.unwrap();
+            let (socket, peer) = listener.accept().await.unwrap();
+            let is_taken = opener.open(socket, peer.ip()).await.is_ok();
+            assert_eq!(is_taken, count <= ARRIVALS_BEYOND_MAX, "after {count}");
+        }
     }
 
     /// The bug latch-8.
