@@ -37,6 +37,11 @@ const LONG_SPELL: Duration = Duration::from_secs(15);
 /// A strained thread is behind once it has had this need for so long. Its rounds then take about three ticks.
 const BEHIND: f64 = 1.45;
 const BEHIND_FOR: Duration = Duration::from_millis(1400);
+/// With this need its rounds take nearly a second, so it is about to lose calls. If even the idlest threads need more than
+/// [`BEHIND`], it is then behind with little strain, and whether or not a crowd moves. A need grows far slower than the round,
+/// so this strain is a round 1.7 times as long as theirs.
+const SWAMPED: f64 = 2.4;
+const SWAMPED_STRAIN: f64 = 0.2;
 /// After a gateway has gone or come, threads are late for a while with its clients, and further moves would prolong that.
 /// A crowd that has stopped takes as long to settle.
 const UNSETTLED_FOR: Duration = Duration::from_secs(25);
@@ -155,7 +160,12 @@ impl Capacities {
     /// could take without falling behind itself.
     pub fn spare_time(&self, thread: GatewayId) -> f64 {
         let latest = self.threads.get(&thread).and_then(|it| it.samples.back());
-        let full = if self.is_any_behind() { BEHIND } else { 1.0 };
+        let are_all_late = self.usual_needs.back().is_some_and(|(_, need)| *need > BEHIND);
+        let full = match (self.is_any_behind(), are_all_late) {
+            (false, _) => 1.0,
+            (true, false) => BEHIND,
+            (true, true) => SWAMPED,
+        };
         latest.map_or(1.0, |sample| (full - sample.need).max(0.0) * self.of(thread))
     }
 
@@ -202,8 +212,9 @@ impl Capacities {
             } else {
                 thread.follow(now, vitals, emptied < emptied_max);
             }
-            thread.is_behind = (self.unsettled_until..self.crowd_moves_until).contains(&now)
-                && thread.has_fallen_behind(now);
+            let is_overrun = now < self.crowd_moves_until && thread.has_lately_had(now, BEHIND, STRAINED);
+            let is_swamped = usual_need > BEHIND && thread.has_lately_had(now, SWAMPED, SWAMPED_STRAIN);
+            thread.is_behind = now >= self.unsettled_until && (is_overrun || is_swamped);
             let after = thread.capacity.value();
             let is_held_back = after < before || thread.lags_since.is_some_and(|it| now - it >= LAG_LASTS);
             thread.joined_at.take_if(|it| before == 1.0 || is_held_back || now - *it >= JOINED_WITHIN);
@@ -276,9 +287,10 @@ impl Thread {
         self.copes = self.lags_since.is_none() && !is_weary && lowest(2, SPELL, |it| it.strain) < STRAINED;
     }
 
-    fn has_fallen_behind(&self, now: Moment) -> bool {
+    /// Whether its last two reports have had this much need and strain.
+    fn has_lately_had(&self, now: Moment, need: f64, strain: f64) -> bool {
         let least = |of| self.last(now, BEHIND_FOR, of).fold(f64::MAX, f64::min);
-        least(|it| it.need) >= BEHIND && least(|it| it.strain) >= STRAINED
+        least(|it| it.need) >= need && least(|it| it.strain) >= strain
     }
 
     fn follow(&mut self, now: Moment, vitals: &Vitals, may_be_emptied: bool) {

@@ -51,6 +51,26 @@ fn gateways_that_are_all_overloaded_keep_their_clients_however_unequal_their_que
     assert_eq!(handed_over(&mut stage, 60), 0.0);
 }
 
+/// Bug brink-10. One has rounds of 0.5 s, and the other loses calls with rounds of 1.2 s.
+#[test]
+fn a_gateway_that_is_far_later_than_the_others_is_relieved_although_all_are_late() {
+    let (mut stage, [late, later]) = (peopled(15, 10, 2, 12_000), [1, 2].map(GatewayId));
+    stage.client_work = Duration::from_micros(220);
+    stage.settle();
+    stage.round_percents = [(late, 700), (later, 700)].into();
+    assert_eq!(handed_over(&mut stage, 30), 0.0);
+    let gateways = stage.gateway_of_each_client();
+    let clients_at =
+        |gateway| (0..gateways.len()).filter(|client| gateways[*client] == gateway).collect::<Vec<_>>();
+    for (mover, host) in clients_at(late).into_iter().zip(clients_at(later)).step_by(4) {
+        stage.clients[mover] = stage.clients[host];
+    }
+    let before = clients_of(&stage, later);
+    stage.round_percents.insert(later, 1670);
+    stage.run(6);
+    assert!(clients_of(&stage, later) + 400 < before, "{} of {before} are left", clients_of(&stage, later));
+}
+
 #[test]
 fn a_gateway_that_keeps_edges_waiting_is_emptied_and_returns_later_after_each_relapse() {
     for side in [2, 8] {

@@ -33,6 +33,8 @@ pub struct Stage {
     pub gateways: BTreeSet<GatewayId>,
     /// How many times as long some of them take for the same work.
     pub slowness: BTreeMap<GatewayId, f64>,
+    /// The rounds of the gateways that are late, in percent of the longest tick.
+    pub round_percents: BTreeMap<GatewayId, u16>,
     /// Those that say that they are fetching many mirrors.
     pub loading: BTreeSet<GatewayId>,
     /// The URLs of some of them. Each of the others has one of its own.
@@ -91,6 +93,7 @@ impl Stage {
             client_work: Duration::from_micros(20),
             dearness: BTreeMap::new(),
             slowness: BTreeMap::new(),
+            round_percents: BTreeMap::new(),
             clients: Vec::new(),
             uncommitted: None,
             deltas: Vec::new(),
@@ -276,10 +279,11 @@ impl Stage {
             *crowds.get_mut(gateway).unwrap().entry(*zone).or_default() += 1;
         }
         for (id, crowds) in crowds {
+            let round_percent = self.round_percents.get(&id).copied().unwrap_or(100);
             let crowd = |(zone, clients)| {
                 let work =
                     (self.client_work * clients).mul_f64(self.dearness.get(&zone).copied().unwrap_or(1.0));
-                Crowd { zone, clients, work, mirror_work: Duration::ZERO, round_percent: 100 }
+                Crowd { zone, clients, work, mirror_work: Duration::ZERO, round_percent }
             };
             let crowds: Vec<_> = crowds.into_iter().map(crowd).collect();
             // A thread that has more to do than it can gets through less.
