@@ -42,7 +42,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 | What a frame holds | [The definition of a frame](frame-definition.md), [exact cuts](exact-cuts.md), [partial resets](partial-resets.md), [limits and aiming columns](limits-and-columns.md), [views that depend on the viewer](views-of-the-viewer.md), [rooms in views](rooms-in-views.md), [broken views](broken-views.md) | [One way to make a frame](frames.md) (its pivots and ends), [rare seals](rare-seals.md) (its claims) |
 | Making frames | [Groups](groups.md), [groups for any query](groups-for-any-query.md), [what the country costs](country-cost.md), [what a nearest K costs](nearest-cost.md), [steady frames](steady-frames.md), [making frames cheap](frame-cost.md), [late streams](late-streams.md), [catching up](catching-up.md) | [Finding changes](finding-changes.md) (the first engine), [waiting for memory](gateway-cache.md) (its profile) |
 | Ticks and waits | [The watcher's turn](the-watchers-turn.md), [waits that follow the room](quiet-worlds.md), [sparse worlds](sparse-worlds.md), [ordinary play](ordinary-play.md), [needless closings](needless-closings.md), [idle channels](idle-channels.md), [batches of calls](batches-of-calls.md), [one beat for a hub and its threads](one-beat.md) | |
-| Overload | [Overloaded threads](overloaded-threads.md), [marching in groups](marching-in-groups.md), [marching armies](marching-armies.md), [dense crowds](dense-crowds.md), [late gateways](late-gateways.md), [one scheduler](gateway-scheduler.md), [the queue of logins](queue-of-logins.md), [room for logins](room-for-logins.md) | [The sweep and overload](overload.md) (the first controllers), [sharing a gateway among players](gateway-isolation.md) (its shares and refusals), [floods through an edge](floods.md) (its rations), [ending overload](ending-overload.md) (its shedding, in a world with regions) |
+| Overload | [Charging a zone's callers](charging-callers.md), [overloaded threads](overloaded-threads.md), [marching in groups](marching-in-groups.md), [marching armies](marching-armies.md), [dense crowds](dense-crowds.md), [late gateways](late-gateways.md), [one scheduler](gateway-scheduler.md), [the queue of logins](queue-of-logins.md), [room for logins](room-for-logins.md) | [The sweep and overload](overload.md) (the first controllers), [sharing a gateway among players](gateway-isolation.md) (its shares and refusals), [floods through an edge](floods.md) (its rations), [ending overload](ending-overload.md) (its shedding, in a world with regions) |
 | Memory and threads | [Budgets for mirrors](gateway-budgets.md), [far zones](far-zones.md), [a client's budgets](client-budgets.md), [several threads](gateway-threads.md) | |
 
 ## Edges

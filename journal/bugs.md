@@ -432,7 +432,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [stores-1](bugs/stores-1-release-frees-another-loads-keys.md) | Releasing one file's keys gives away the characters of another file's load | fixed |
 | [stores-8](bugs/stores-8-original-issuer-misses-players.md) | A flag for the issuer of old keys gives away a player who has no row under its own key | fixed |
 | [laps-2](bugs/laps-2-banned-player-calls-other-rows.md) | A player whom a publish bans still commits calls to other rows seconds later | fixed |
-| [brink-2](bugs/brink-2-hidden-updates-cost-watchers.md) | Three clients who change a hidden column get a thousand neighbours refused and reset | partly fixed |
+| [brink-2](bugs/brink-2-hidden-updates-cost-watchers.md) | Three clients who change a hidden column get a thousand neighbours refused and reset | fixed |
 | [desk-10](bugs/desk-10-moment-before-a-list-has-open-keys.md) | The last moment before `load --subjects` restores with neither its claims nor the wait | fixed |
 | [desk-4](bugs/desk-4-salvage-ends-the-wait-for-issuers.md) | `restore --from-folders` of release 0.4's folders ends the wait for issuers | fixed |
 | [k-ban](bugs/k-ban.md) | A player who is banned without a kick plays on | fixed |
@@ -574,6 +574,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [storm-3](bugs/storm-3-stuttering-thread-keeps-its-players.md) | A stuttering thread of a live gateway keeps its players | fixed |
 | [brink-3](bugs/brink-3-one-crowd-shuts-the-queue.md) | One dense crowd keeps everybody from logging in, anywhere in the world | fixed |
 | [brink-6](bugs/brink-6-stutters-shut-the-queue.md) | A few short stutters a second shut the queue of logins on a gateway that has room | fixed |
+| [brink-8](bugs/brink-8-gateways-run-out-of-files.md) | A late gateway runs out of files at its default number of sockets | fixed |
+| [brink-9](bugs/brink-9-idle-logins-have-no-brake.md) | A storm of idle logins has no brake | fixed |
 | [history-2](bugs/history-2-busy-tick-starves-a-migration.md) | A busy tick keeps its zone from ever migrating its rows | fixed |
 | [k-full-letters](bugs/k-full-letters.md) | One waiting step refuses a whole export, and 64 MiB of dead letters stop their senders | open |
 | [k-large-zone](bugs/k-large-zone.md) | A zone of millions of rows waits for seconds at each change of writer, and one script can hold its node | open |
@@ -806,6 +808,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [brink-4](bugs/brink-4-party-frames-cost-empty-commits.md) | Following three friends makes nodes commit nine empty transactions for each call | open |
 | [brink-5](bugs/brink-5-hand-overs-gather-a-crowd.md) | Hand-overs gather a crowd on one gateway, which refuses its calls while the others have room | partly fixed |
 | [brink-7](bugs/brink-7-closings-spread-over-an-idle-world.md) | Twenty calls a second in one corner cost an idle world 2,700 commits and 9,500 empty frames a second | fixed |
+| [brink-10](bugs/brink-10-planner-ignores-lateness.md) | The planner ignores lateness when all threads are late | fixed |
 | [desk-5](bugs/desk-5-timers-set-aside-fire-after-publish-pause.md) | Timers that a zone has set aside go on firing after `publish --pause` | fixed |
 | [desk-8](bugs/desk-8-default-export-cannot-be-paused.md) | A game with a default export cannot be paused | fixed |
 | [desk-9](bugs/desk-9-first-tick-after-release-0-4-loses-the-stop.md) | The first tick after the upgrade from release 0.4 loses the periods of the stop | open |

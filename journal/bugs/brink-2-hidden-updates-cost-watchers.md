@@ -1,6 +1,6 @@
 # brink-2: Three clients who change a hidden column get a thousand neighbours refused and reset
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Class:** security hole
 
@@ -39,9 +39,12 @@ These are from reading.
 - Any change of a shared table takes its watchers out of their groups for a frame.
 - A hidden change makes neighbouring zones close their time, like any other.
 
-The second cause is unchanged: work is charged to watchers and not to the caller.
+## The second cause
+
+Whatever a flood of calls costs its watchers, [the zone's writer now limits its heaviest callers](../charging-callers.md) once those watchers are late. That takes cluster version 4.
 
 ## Tests
 
+`bystanders::floods` in the gateway's tests shows the second cause with `Bug::WritersIgnoreWatchers` planted, and `workloads/flood.toml` shows it on real processes.
 `bystanders::hidden` in the gateway's tests plays each case with and without `Bug::ViewsJudgeHiddenUpdates`. With that old rule the neighbours are refused or reset. The oracle's `secrets` runs check the frames, and both its judges find each of two planted bugs that leave out the owed ops.
 The finder's script held in three runs of three, with no failed call or reset, against 57 and 66% of failed calls before. The neighbours' p99 still rose from about 110 to about 480 ms, on eight cores beside two other workloads.

@@ -25,7 +25,8 @@ const FAST_GROWTH: f64 = 1.25;
 const FAST_AFTER_SAMPLES: u32 = 20;
 /// The rates of logins and of calls are averages over about this long.
 const MEMORY: Duration = Duration::from_millis(500);
-/// With fewer calls a second for each client, nobody is playing yet, and a pause in the logins would only waste time.
+/// With fewer calls a second for each client, nobody is playing yet, and a pause in the logins would only waste time,
+/// unless the thread is swamped.
 const LEAST_CALLS: f64 = 0.01;
 
 /// A rate of logins. It goes by samples and not by time, so that one long pause of the process counts only once.
@@ -70,7 +71,15 @@ impl Throttle {
 
     /// Call it about every 50 ms, with whether the thread's `clients` are waiting too long for it.
     pub fn sample(&mut self, now: Moment, clients: usize, is_late: bool) {
-        let is_late = is_late && self.has_players(clients);
+        self.adjust(now, is_late && self.has_players(clients));
+    }
+
+    /// The same for a thread that is far behind. It has work enough even if nobody is playing yet.
+    pub fn sample_swamped(&mut self, now: Moment, clients: usize) {
+        self.adjust(now, clients >= self.least_clients);
+    }
+
+    fn adjust(&mut self, now: Moment, is_late: bool) {
         let is_cut =
             is_late && (std::mem::take(&mut self.has_new_logins) || Bug::DoorGoesByLastRound.is_planted());
         let cut = |by| if is_cut { self.rate * by } else { self.rate };

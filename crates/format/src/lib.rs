@@ -47,6 +47,7 @@ pub mod shared;
 pub mod sifting;
 pub mod trust;
 pub mod versions;
+pub mod watchers;
 mod weight;
 
 pub use feed_filter::FeedFilter;

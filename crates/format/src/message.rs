@@ -7,6 +7,7 @@ use crate::map::{GatewayReport, MapUpdate};
 use crate::operator::{NodeReport, Order, Response};
 use crate::request::{PresenceAck, PresenceReport, Relay, Reply, Request};
 use crate::shared::CopyMessage;
+use crate::watchers::Watchers;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonedb_model::access::{Kick, KickId};
@@ -117,6 +118,8 @@ pub enum Message {
     /// Goes the same way, before a `GatewayReport` whose thread has lately been fetching many of its zones' mirrors. That
     /// report says nothing of its speed. It takes cluster version 4.
     GatewayLoading(GatewayId),
+    /// From a gateway's thread to the writer of these zones. Another replica passes it on once. It takes cluster version 4.
+    Watchers(Vec<Watchers>),
 }
 
 #[test]

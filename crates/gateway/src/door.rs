@@ -32,6 +32,8 @@ const COUNTED_ROUND_MAX: f64 = 2.5;
 const COUNTED_PERIOD_MAX: Duration = Duration::from_millis(100);
 /// With a longer wait for snapshots the thread has work enough, and further ones would hold up those who resume.
 const LATE_SNAPSHOTS: Duration = Duration::from_millis(250);
+/// A thread whose rounds or snapshots wait this long takes no newcomers even while nobody calls.
+const SWAMPED_AFTER: Duration = Duration::from_millis(600);
 /// A thread that is late while at work for less of its time has been paused by its host, which no queue would mend.
 const BUSY_SHARE: f64 = 0.5;
 /// The nodes are full if more than half of this many have said so. They are asked in turn.
@@ -144,7 +146,12 @@ impl Door {
             || is_stuttering && Bug::DoorGoesByLastRound.is_planted()
             || 2 * self.full_nodes.count_ones() > NODE_ANSWERS;
         self.throttle.note_calls(cx.metrics.calls - std::mem::replace(&mut self.calls, cx.metrics.calls));
-        self.throttle.sample(cx.now, clients, self.is_strained);
+        let is_swamped = waits[1].round.max(waits[1].queue) > SWAMPED_AFTER;
+        if self.is_strained && is_swamped && !Bug::IdleLoginsHaveNoBrake.is_planted() {
+            self.throttle.sample_swamped(cx.now, clients);
+        } else {
+            self.throttle.sample(cx.now, clients, self.is_strained);
+        }
         if !self.is_strained && (is_stuttering || self.is_late) {
             self.throttle.note_doubt(clients);
         }

@@ -5,6 +5,7 @@ mod groups;
 mod prefetching;
 mod serving;
 mod starvation;
+mod watchers;
 
 use crate::allowance::Allowance;
 use crate::client_id::ClientId;
@@ -68,6 +69,7 @@ pub struct Gateway {
     signing_record: SigningRecord,
     next_upkeep: Moment,
     next_report: Moment,
+    last_census: watchers::LastCensus,
     /// How many parts of the clients have been due in `tend_between_turns`.
     tended_parts: usize,
     stopping_since: Option<Moment>,
@@ -92,6 +94,7 @@ impl Gateway {
             signing_record: SigningRecord::default(),
             next_upkeep: now,
             next_report: now,
+            last_census: Default::default(),
             tended_parts: 0,
             stopping_since: None,
             memory: Memory::default(),
@@ -674,6 +677,7 @@ impl Gateway {
             self.clients.iter().filter_map(|it| Some((it.client, it.unconfirmed_row()?))),
             self.stopping_since.is_some(),
         );
+        self.report_watchers();
         if now >= self.next_report {
             self.cx.edges.is_being_emptied = self.cx.map().weight_of(self.cx.config.id) == 0;
             self.shed_memory();

@@ -78,8 +78,12 @@ pub enum Bug {
     DoorGoesByLastRound,
     /// A gateway grants no logins while a crowd is late, wherever its newcomers go.
     DoorGoesByCrowds,
+    /// A gateway grants any number of logins while its clients make no calls.
+    IdleLoginsHaveNoBrake,
     /// A gateway hands its clients over to one that is later than itself.
     HandOverToLateGateways,
+    /// A writer takes any number of calls, however late its zone's watchers are.
+    WritersIgnoreWatchers,
     /// One timer in twenty is dropped when it is due, without running its handler.
     SkipOneTimerInTwenty,
     /// A row arrives in a shard without its timers.

@@ -59,6 +59,8 @@ pub struct Limits {
     pub outbox_sender_bytes: usize,
     /// A node proposes no more demotions than this, so that its calls go on meanwhile.
     pub demotions_per_second: u64,
+    /// A zone with fewer calls or watchers than these refuses no call for its watchers' lateness.
+    pub brake: crate::brake::Thresholds,
 }
 
 impl Default for Limits {
@@ -74,6 +76,7 @@ impl Default for Limits {
             outbox_sender_bytes: 512 << 10,
             // Two nodes then demote a third in all the zones of the largest world within a second.
             demotions_per_second: 10_240,
+            brake: Default::default(),
         }
     }
 }

@@ -11,6 +11,7 @@
 mod accounts;
 mod api;
 mod backfill;
+pub mod brake;
 mod context;
 mod disk;
 mod empty_runs;

@@ -110,6 +110,11 @@ pub fn cost_of_batch(batch: &Batch) -> Cost {
     Cost { time: Step::Message.times(1) + 4 * time_to_apply(batch), bytes: batch.txns.len() as u64 }
 }
 
+/// About what so many small changes cost in such batches.
+pub fn time_to_mirror(changes: usize) -> Duration {
+    4 * Step::Lookup.times(2 * changes)
+}
+
 /// The zone whose mirror a feed's event is for, and what taking it costs.
 pub fn cost_of_feed(event: &FeedEvent) -> Option<(ShardId, Cost)> {
     let of_batch = |batch: &Batch| (batch.count as usize, batch.txns.len());

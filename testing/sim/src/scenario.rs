@@ -19,6 +19,7 @@ use crate::slow_hosts::SlowHosts;
 use std::time::Duration;
 use zonedb_model::{Grid, Key, ShardId};
 use zonedb_node::Limits;
+use zonedb_node::brake::Thresholds;
 
 /// A kind of scenario that few seeds draw, for a run in which every seed is of that kind.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -363,6 +364,7 @@ impl Scenario {
             Focus::Overload | Focus::Shedding => {
                 self.faults.push((Kind::Overload, all_faults));
                 self.cpu.least_calls_a_second = 1;
+                self.limits.brake = Thresholds { calls_a_second: 1, watchers: 2 };
             }
             // With many machines, the directory often works on while a shard's disks hang.
             Focus::PowerCuts => {

@@ -184,6 +184,10 @@ fn overloaded_gateways_refuse_calls_and_recover() {
     let summary = all_pass_with(Some(Focus::Overload), &Vec::from_iter(1..=100));
     let (_, seeds) = summary.rare["gateway: a call was refused because its client's frames were late"];
     assert!(seeds >= 25, "{summary}");
+    assert!(
+        summary.rare["node: a call was declined because its zone's watchers were late"].1 > 0,
+        "{summary}"
+    );
 }
 
 #[test]

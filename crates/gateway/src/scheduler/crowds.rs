@@ -4,7 +4,7 @@
 //! make all frames late, and have all calls refused. So each zone that has much of the thread's work or clients gets
 //! lines of its own. See `journal/dense-crowds.md`.
 
-use super::{CALLS_AHEAD_MAX, Class, LATE_AFTER, Line, USUAL_SHARE, VERY_LATE_AFTER};
+use super::{CALLS_A_LATE_FRAME, Class, LATE_AFTER, Line, USUAL_SHARE, VERY_LATE_AFTER};
 use crate::Config;
 use std::time::Duration;
 use zonedb_format::map::Crowd;
@@ -67,7 +67,7 @@ impl Appetite {
 
     /// Whether that is more than so many ordinary players would ask.
     fn is_greedy(&self, clients: f64) -> bool {
-        self.calls_a_second > f64::from(CALLS_AHEAD_MAX) * clients
+        self.calls_a_second > f64::from(CALLS_A_LATE_FRAME) * clients
             || self.share > ORDINARY_SHARE_MAX * clients
     }
 }

@@ -6,13 +6,25 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use zonedb_format::map::Crowd;
 use zonedb_model::usage::{Cost, Ledger};
-use zonedb_model::{Moment, ShardId};
+use zonedb_model::{FastMap, Moment, ShardId};
+use zonedb_views::work::time_to_mirror;
+
+/// A zone is busy from this part of the rate at which calls may be refused, so its writer knows its watchers by then.
+const BUSY_ONE_IN: u32 = 4;
 
 impl Scheduler {
     /// Charges what a zone's feed has brought.
     pub fn charge_mirror(&mut self, now: Moment, zone: ShardId, cost: Cost) {
         self.charge_zone(now, zone, cost);
         self.mirrors.charge(now, zone, cost);
+    }
+
+    /// The zones that change so often that their callers may be what makes frames late, with the work that each feed brings
+    /// in a second.
+    pub fn busy_zones(&self, now: Moment, config: &Config) -> FastMap<ShardId, Duration> {
+        let least = time_to_mirror(config.least_calls_a_second.div_ceil(BUSY_ONE_IN) as usize);
+        let work = self.mirrors.iter(now).map(|(zone, usage)| (zone, Duration::from_secs_f64(usage.share())));
+        work.filter(|(_, work)| *work >= least).collect()
     }
 
     /// Takes the zone of each client. Returns those zones, and the others whose feeds have lately brought work.

@@ -1,6 +1,6 @@
 //! How long a thread's clients now wait for it.
 
-use super::Scheduler;
+use super::{Class, Scheduler, Standing};
 use std::time::Duration;
 use zonedb_model::{Moment, ShardId};
 
@@ -25,6 +25,22 @@ impl Scheduler {
                 queue: classes().map(|class| class.queue_wait(now)).max().unwrap_or_default(),
             }
         })
+    }
+
+    /// The longest that the clients of any class now wait for a turn.
+    pub fn longest_wait(&self, now: Moment) -> Duration {
+        self.all_classes().filter(|class| class.len() > 0).map(|it| it.wait(now)).max().unwrap_or_default()
+    }
+
+    /// Gives how long a client now waits for this thread. What only that client or its edge has caused is left out.
+    pub fn wait_by_standing(&self, now: Moment) -> impl Fn(&Standing) -> Duration {
+        let in_sweeps = |class: &Class| class.sweeps[0].wait(now).max(class.sweeps[1].wait(now));
+        let waits = self.classes.each_ref().map(|classes| Vec::from_iter(classes.0.iter().map(in_sweeps)));
+        move |it| {
+            let is_queued = it.is_queued && !(it.is_heavy || it.is_arriving || it.is_postponed);
+            let in_queue = if is_queued { now - it.promptness.served_at } else { Duration::ZERO };
+            waits[usize::from(it.is_guest)][usize::from(it.class)].max(in_queue)
+        }
     }
 
     /// Notes the zone of a client that has just logged in, and is to be served here.

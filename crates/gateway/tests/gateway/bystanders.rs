@@ -2,6 +2,7 @@
 //! gateway counts, so the tests do not depend on the machine.
 
 mod door;
+mod floods;
 mod hidden;
 mod storms;
 mod towns;
@@ -12,9 +13,10 @@ use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_format::feed::{FeedEvent, FeedId, FeedRequest, Outline, Part};
 use zonedb_format::log::{Batch, Change, Txn};
-use zonedb_format::request::{Answer, Ask, Outcome, Reply, RowsSent};
+use zonedb_format::request::{Answer, Ask, Decline, Outcome, Reply, RowsSent};
 use zonedb_gateway::{Config, ConnectionId, Effect};
 use zonedb_model::*;
+use zonedb_node::brake::{Brake, Thresholds};
 use zonedb_protocol::{Call, ClientMessage, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_script::Sources;
 
@@ -42,6 +44,37 @@ struct Layout {
     /// The width of the crowd in millimetres, and what it watches.
     side: u64,
     query: &'static str,
+}
+
+impl Layout {
+    fn players(self, table: TableId) -> Vec<Player> {
+        let clients = self.crowd + self.bystanders;
+        let player = |key: u64| {
+            let (zone, side) = match (self.crowd..clients).contains(&key) {
+                true => (1 + key % (ZONES - 1), 300_001),
+                false => (0, self.side),
+            };
+            let at = Point {
+                x: (zone * 512_000 + 100_000 + key * key * 7919 % side) as i32,
+                y: (100_000 + key * 104_729 % side) as i32,
+            };
+            let (row, next_step) =
+                (row(RowId::new(table, Key(key)), Value::Point(at)), Moment(key * 7919 % 1_000_000));
+            let (calls, unseen, frontier, served, seal) = Default::default();
+            Player {
+                row,
+                zone: zone as usize,
+                connection: (key < clients).then_some(ConnectionId(key)),
+                next_step,
+                calls,
+                unseen,
+                frontier,
+                served,
+                seal,
+            }
+        };
+        (0..clients + self.strangers).map(player).collect()
+    }
 }
 
 struct Player {
@@ -79,6 +112,9 @@ struct World {
     /// Those of the bystanders and of the crowd.
     tallies: [Tally; 2],
     slowness: u32,
+    /// The brake of the first zone's writer, in the tests that have one.
+    writer: Option<(Brake, Thresholds)>,
+    reports_of_watchers: u64,
 }
 
 fn subscription(query: &str) -> Subscription {
@@ -99,33 +135,10 @@ impl World {
         let schema = zonedb_script::compile(&Sources::single(game), None).unwrap().schema;
         let table = schema.table_named("player").unwrap().id;
         let rig = Rig::among(vec![None; ZONES as usize], schema, configure);
-        let player = |key: u64| {
-            let (zone, side) = match (layout.crowd..clients).contains(&key) {
-                true => (1 + key % (ZONES - 1), 300_001),
-                false => (0, layout.side),
-            };
-            let at = Point {
-                x: (zone * 512_000 + 100_000 + key * key * 7919 % side) as i32,
-                y: (100_000 + key * 104_729 % side) as i32,
-            };
-            let (row, next_step) =
-                (row(RowId::new(table, Key(key)), Value::Point(at)), Moment(key * 7919 % 1_000_000));
-            let (calls, unseen, frontier, served, seal) = Default::default();
-            Player {
-                row,
-                zone: zone as usize,
-                connection: (key < clients).then_some(ConnectionId(key)),
-                next_step,
-                calls,
-                unseen,
-                frontier,
-                served,
-                seal,
-            }
-        };
-        let players = (0..clients + layout.strangers).map(player).collect();
+        let players = layout.players(table);
         let (zones, tallies) = (vec![Default::default(); ZONES as usize], Default::default());
-        let mut world = Self { rig, layout, players, zones, tallies, slowness };
+        let mut world =
+            Self { rig, layout, players, zones, tallies, slowness, writer: None, reports_of_watchers: 0 };
         for key in 0..clients {
             let client = world.rig.connect(key, None);
             let subscription = subscription(if key < layout.crowd { layout.query } else { "others" });
@@ -161,7 +174,7 @@ impl World {
                 }
                 player.next_step = player.next_step + if player.zone == 0 { crowds_step } else { CALM_STEP };
                 let Some(connection) = player.connection else {
-                    self.commit_step(Key(key as u64));
+                    self.try_step(Key(key as u64));
                     continue;
                 };
                 player.calls += 1;
@@ -187,7 +200,13 @@ impl World {
         match effect {
             Effect::Send(_, Message::Request(request)) => {
                 let zone = match &request.ask {
-                    Ask::Call(call) => self.commit_step(call.row.key()),
+                    Ask::Call(call) => match self.try_step(call.row.key()) {
+                        Some(zone) => zone,
+                        None => {
+                            let reply = Reply::new(request.ticket, Err(Decline::Overloaded));
+                            return self.rig.hear(Message::Reply(reply));
+                        }
+                    },
                     Ask::Locate(row) => self.players[row.key().0 as usize].zone,
                     _ => request.shard.0.into(),
                 };
@@ -214,6 +233,13 @@ impl World {
                 self.rig.hear(Message::FeedEvent(FeedEvent::Sent(sent)));
             }
             Effect::Send(_, Message::GatewayReport(report)) => self.rig.reports.push(report),
+            Effect::Send(_, Message::Watchers(reports)) => {
+                self.reports_of_watchers += 1;
+                if let Some((brake, thresholds)) = &mut self.writer {
+                    let of_crowd = reports.into_iter().filter(|it| it.zone == ShardId(0));
+                    of_crowd.for_each(|it| brake.hear(self.rig.now, it, *thresholds));
+                }
+            }
             Effect::Tell(id, message) => {
                 let player = &mut self.players[id.slot()];
                 let tally = &mut self.tallies[usize::from(player.zone == 0)];
@@ -235,6 +261,15 @@ impl World {
             }
             _ => {}
         }
+    }
+
+    /// Returns the player's zone, unless its writer refuses the step.
+    fn try_step(&mut self, key: Key) -> Option<usize> {
+        let is_in_crowd = self.players[key.0 as usize].zone == 0;
+        if let Some((brake, thresholds)) = self.writer.as_mut().filter(|_| is_in_crowd) {
+            brake.admits(self.rig.now, key, *thresholds).then(|| brake.charge(self.rig.now, key, 1))?;
+        }
+        Some(self.commit_step(key))
     }
 
     /// A player goes to and fro between two points. Returns its zone.

@@ -13,6 +13,7 @@ use zonedb_format::rehearsal::Novelty;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Header, Item, ReplicaMessage};
 use zonedb_format::request::{Ask, Decline, Reply, Request, RowsSent};
+use zonedb_format::watchers::Watchers;
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
 use zonedb_model::{NodeId, Position, ReplicaId, ShardId, codec, rare};
@@ -88,6 +89,9 @@ impl Node {
                 self.report_taker().on_gateway_game(from, gateway, game_version)
             }
             (Message::GatewayLoading(gateway), _) => self.report_taker().on_gateway_loading(from, gateway),
+            (Message::Watchers(reports), _) => reports
+                .into_iter()
+                .for_each(|it| take_watchers(&mut self.context, &mut self.replicas, from, it)),
             (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.row_search().on_rows_found(&found),
             (Message::PresenceReport(report), Peer::Gateway(_)) => {
@@ -373,6 +377,18 @@ impl Node {
 /// `None` for a shard that no world has, whose number might be taken for the directory's.
 pub(super) fn group_of(shard: ShardId) -> Option<GroupId> {
     (usize::from(shard.0) < ShardId::LIMIT).then(|| shard.into())
+}
+
+/// A gateway that sends a zone no calls may never learn of its new writer, so another replica passes its report on.
+fn take_watchers(node: &mut NodeContext, replicas: &mut Replicas, from: Peer, watchers: Watchers) {
+    let Some(replica) = group_of(watchers.zone).and_then(|group| replicas.get_mut(group)) else { return };
+    match (replica.writing_or_decline(node), from) {
+        (Ok(mut writing), _) => writing.on_watchers(node, watchers),
+        (Err(Decline::NotWriter(Some(writer))), Peer::Gateway(_)) => {
+            node.send(Peer::Node(writer), Message::Watchers(vec![watchers]))
+        }
+        (Err(_), _) => {}
+    }
 }
 
 fn deny_feed(node: &mut NodeContext, replicas: &Replicas, reader: Peer, feed: FeedId) {

@@ -14,6 +14,7 @@ use super::outbox_senders::{OutboxSenders, send_ack};
 use super::progress::Progress;
 use crate::accounts::{LITTLE_BYTES, tick_rate};
 use crate::api::Effect;
+use crate::brake::Brake;
 use crate::context::NodeContext;
 use crate::machine::Machine;
 use crate::scheduler::Work;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use zonedb_consensus::Consensus;
 use zonedb_format::record::{BatchRef, Payload};
 use zonedb_format::request::{Ask, Decline, Presence, Reply, Request};
+use zonedb_format::watchers::Watchers;
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::{Cost, Usage};
 use zonedb_model::{Key, Moment, Position, RowId, ShardId, Stamp, rare};
@@ -46,6 +48,7 @@ pub struct Writer {
     pub neighbours: Neighbours,
     /// One for each shard whose envelopes wait for the scheduler.
     pub deferred: Vec<Deferred>,
+    brake: Brake,
 }
 
 /// A replica while it is its shard's writer. It runs transactions, and leaves proposing them to the [`Replica`].
@@ -108,6 +111,7 @@ impl Replica {
             outbox_senders: OutboxSenders::default(),
             neighbours: Neighbours::default(),
             deferred: Vec::new(),
+            brake: Brake::default(),
         });
         for to in shard.destinations() {
             writer.outbox_senders.dispatch(node, shard, to);
@@ -205,6 +209,11 @@ impl Writing<'_> {
         self.shard.on_rows_found(found)
     }
 
+    /// Takes a gateway's report of the zone's watchers.
+    pub fn on_watchers(&mut self, node: &NodeContext, watchers: Watchers) {
+        self.writer.brake.hear(node.now, watchers, node.config.limits.brake);
+    }
+
     /// Runs a request, and returns how many bytes it added to the log.
     pub fn on_request(
         &mut self,
@@ -226,6 +235,10 @@ impl Writing<'_> {
         // A player who has written too much may still come and go.
         let limited = if matches!(request.ask, Ask::Call(_)) { usage } else { Usage::default() };
         node.accounts.check_bytes(limited, self.counted_log_bytes(), uncommitted, &node.config.limits)?;
+        let caller = if let Ask::Call(call) = &request.ask { Some(call.id.caller) } else { None };
+        if caller.is_some_and(|it| !self.writer.brake.admits(node.now, it, node.config.limits.brake)) {
+            return Err(Decline::Overloaded);
+        }
         self.progress.was_asked = true;
         self.shard.set_cluster_version(node.map().cluster_version);
         let (writer, game) = (&mut *self.writer, node.game.as_mut().expect("it was admitted"));
@@ -260,7 +273,9 @@ impl Writing<'_> {
         if let Ask::Presence(news @ Presence { online: true, .. }) = &request.ask {
             node.tell_of_reconnection(shard, news);
         }
-        Ok((shard.uncommitted_bytes() - uncommitted) as u64)
+        let bytes = (shard.uncommitted_bytes() - uncommitted) as u64;
+        caller.into_iter().for_each(|caller| writer.brake.charge(node.now, caller, bytes));
+        Ok(bytes)
     }
 
     /// A writer whose log ends before what a reader has `seen` has been deposed, or else its shard has lost transactions.

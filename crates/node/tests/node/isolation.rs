@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use zonedb_format::Message;
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::request::{Decline, Limit, Reply};
+use zonedb_format::watchers::Watchers;
 use zonedb_model::usage::Account;
-use zonedb_model::{Key, ShardId, Value};
+use zonedb_model::{GatewayId, Key, ShardId, Value};
 use zonedb_node::load::LoadControl;
 
 const PICKY: &str =
@@ -125,6 +126,35 @@ fn a_flooded_zone_keeps_its_writer_busy_and_light_callers_go_first() {
     contest.finish();
     assert!(contest.under_way.is_empty(), "the backlog outlasted the flood");
     assert_eq!(contest.heaviest()[1], Account::Zone(ZONE));
+}
+
+/// brink-2. A gateway that has only watchers in a zone may take any of its replicas for the writer.
+#[test]
+fn a_zone_whose_watchers_are_late_refuses_its_heavy_callers() {
+    for (late, is_refused) in [(0, false), (500, true)] {
+        let mut contest = Contest::new(2 << 30);
+        let is_follower = |node: &usize| *node != contest.world.writer(ZONE);
+        let follower = (0..3).find(is_follower).unwrap();
+        let (gateway, lateness) = (GatewayId(2), ms(late));
+        let report = Message::Watchers(vec![Watchers {
+            gateway,
+            zone: ZONE,
+            are_guests: false,
+            count: 100,
+            lateness,
+        }]);
+        for millisecond in 0..2000 {
+            (1..3).for_each(|abuser| contest.send(ZONE, abuser, "hog", Value::Int(0)));
+            if millisecond % 100 == 0 {
+                contest.send(ZONE, 0, "hog", Value::Int(0));
+                contest.world.rig.hosts[follower].inbox.push((GATEWAY, report.clone()));
+            }
+            contest.run(1);
+        }
+        contest.finish();
+        let refused = contest.abusers.declines.iter().filter(|it| **it == Decline::Overloaded).count();
+        assert!(if is_refused { refused > 1000 } else { refused == 0 }, "{refused} were refused");
+    }
 }
 
 #[test]

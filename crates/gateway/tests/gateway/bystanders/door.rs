@@ -107,3 +107,38 @@ fn short_stutters_keep_nobody_out() {
         assert!(if is_open { count == 400 } else { count < 40 }, "{count} have come");
     }
 }
+
+/// Lets thousands in who make no calls. Returns the most that lack their results at once, and when the last has its own.
+fn idle_storm() -> (usize, Duration) {
+    const STORM: u64 = 12_000;
+    let layout = Layout { crowd: 0, bystanders: 0, strangers: 0, ..SQUARE };
+    let mut world = World::of(layout, 0, |_| {});
+    let table = world.rig.gateway.map().unwrap().game.schema.table_named("player").unwrap().id;
+    world.players = Layout { bystanders: STORM, ..layout }.players(table);
+    world.log_out(0..STORM);
+    world.slowness = 20;
+    let (began, mut keys, mut most) = (world.rig.now, 0..STORM, 0);
+    let waiting = |world: &World| {
+        world.players.iter().filter(|it| it.connection.is_some() && it.frontier.is_empty()).count()
+    };
+    while !keys.is_empty() || waiting(&world) > 0 {
+        assert!(world.rig.now - began < Duration::from_secs(60), "{keys:?} are still outside");
+        world.let_in(&mut keys, 4 * LOOK_EVERY, |world| {
+            world.players.iter_mut().for_each(|it| it.next_step = Moment(u64::MAX));
+            world.play_for(LOOK_EVERY, CALM_STEP);
+        });
+        most = most.max(waiting(&world));
+    }
+    (most, world.rig.now - began)
+}
+
+/// Bug brink-9.
+#[test]
+fn a_storm_of_idle_logins_is_let_in_no_faster_than_its_snapshots_are_made() {
+    let [braked, unbraked] = [None, Some(Bug::IdleLoginsHaveNoBrake)].map(|bug| {
+        plant(bug);
+        idle_storm()
+    });
+    println!("{braked:?}, and without the brake {unbraked:?}");
+    assert!(2 * braked.0 < unbraked.0 && braked.1 < unbraked.1 * 5 / 4, "{braked:?}, against {unbraked:?}");
+}
