@@ -40,6 +40,8 @@ const FEEDS_MAX: usize = 4096;
 pub struct Feeds {
     group: GroupId,
     open: Vec<Feed>,
+    /// The feeds that have lately been opened with a feed snapshot, and when, even if they have ended since.
+    begun: Vec<(Peer, FeedId, Moment)>,
     /// Those that are level are sent nothing before this.
     pump_at: Moment,
     pub empty_run: EmptyRun,
@@ -77,7 +79,7 @@ struct Cursor {
 
 impl Feeds {
     pub(super) fn new(group: GroupId, now: Moment) -> Self {
-        Self { group, open: Vec::new(), empty_run: EmptyRun::default(), pump_at: now }
+        Self { group, open: Vec::new(), begun: Vec::new(), empty_run: EmptyRun::default(), pump_at: now }
     }
 
     pub fn len(&self) -> usize {
@@ -122,6 +124,7 @@ impl Feeds {
 
     pub(super) fn expire(&mut self, node: &NodeContext) {
         self.open.retain(|feed| node.now - feed.renewed < EXPIRES_AFTER);
+        self.begun.retain(|(.., opened)| node.now - *opened < EXPIRES_AFTER);
     }
 
     /// Ends every feed, and sends its reader to `hint`.
@@ -189,6 +192,11 @@ impl Replica {
         if self.feeds.open.iter().any(|feed| is_replaced(feed) && feed.id.opening >= id.opening) {
             return;
         }
+        // A late copy of its request must not get a second snapshot, whose parts the reader could join to the first's.
+        if self.feeds.begun.iter().any(|(other, begun, _)| (*other, *begun) == (reader, id)) {
+            rare!("node: an ended feed is opened again");
+            return end(node, reader, id, Ending::NotHere(self.writer_hint(node)));
+        }
         self.feeds.open.retain(|feed| !is_replaced(feed));
         let stage = match start {
             _ if !self.may_serve(node) || self.feeds.open.len() >= FEEDS_MAX => {
@@ -217,6 +225,7 @@ impl Replica {
             node.metrics.feed_snapshots_refused += 1;
             return end(node, reader, id, Ending::Busy);
         }
+        self.feeds.begun.extend(matches!(start, Start::FeedSnapshot(_)).then_some((reader, id, node.now)));
         self.feeds.open.push(feed);
     }
 

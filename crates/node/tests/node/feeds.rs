@@ -27,6 +27,23 @@ fn assert_consecutive(batches: &[Batch]) {
     assert!(batches.windows(2).all(|pair| pair[0].last().next() == pair[1].first));
 }
 
+/// Bug x-two-snapshots-joined.
+#[test]
+fn a_late_copy_of_the_request_for_an_ended_feed_gets_no_second_snapshot() {
+    let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
+    rig.run(ms(3000));
+    let (feed, [_, follower, _]) = (FeedId { shard: ZONE, track: 0, opening: 1 }, rig.cast());
+    for is_first in [true, false] {
+        rig.received.clear();
+        let mut messages = rig.ask(follower, open(feed, Start::FeedSnapshot(None)));
+        rig.run(ms(100));
+        messages.append(&mut rig.received);
+        let mut events = messages.into_iter().filter_map(feed_event);
+        assert_eq!(events.any(|event| matches!(event, FeedEvent::Part { .. })), is_first);
+        rig.ask(follower, Message::FeedRequest(FeedRequest::Close(feed)));
+    }
+}
+
 #[test]
 fn a_feed_snapshot_has_its_rows_and_past_and_runs_on_into_batches() {
     let mut rig = Rig::new(Shape { columns: 1, ..Shape::default() });
