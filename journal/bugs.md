@@ -559,6 +559,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ledger-5](bugs/ledger-5-calling-client-gets-no-snapshot.md) | A client that keeps calling gets no snapshot that needs a quiet zone | fixed |
 | [ledger-6](bugs/ledger-6-row-in-transit-ties-a-stream-to-a-stopped-zone.md) | A row in transit keeps a stream tied to a stopped zone that it has unsubscribed from | open |
 | [x-json-floor-ahead](bugs/x-json-floor-ahead.md) | A JSON client kept a position that was ahead of the log | fixed |
+| [x-two-snapshots-joined](bugs/x-two-snapshots-joined.md) | A gateway joined the parts of two snapshots of a zone | fixed |
 | [ledger-7](bugs/ledger-7-publish-ties-a-stream-to-a-stopped-zone.md) | After a publish, unsubscribing from a stopped zone frees nothing | fixed |
 | [ledger-9](bugs/ledger-9-detained-player-stops-exchanges-after-a-failover.md) | After a failover, one detained player holds up bystanders' exchanges | fixed |
 | [ops-10](bugs/ops-10-lost-disk-stops-a-restore.md) | One disk that was lost as a restored world began stopped that world | fixed |
@@ -843,7 +844,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | open |
 | [chimes-5](bugs/chimes-5-publish-forgets-a-failing-tick.md) | A publish forgets a failing tick, and does not run it again | fixed |
 | [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | fixed |
-| [x-stalls-in-calm-play](bugs/x-stalls-in-calm-play.md) | Streams were told of stalls by quiet, healthy zones | fixed |
+| [x-stalls-in-calm-play](bugs/x-stalls-in-calm-play.md) | Streams were told of stalls by quiet, healthy zones | partly fixed |
 | [latch-2](bugs/latch-2-players-of-an-issuer-lose-their-keys.md) | Players who have signed in under their issuer are refused as another issuer's | fixed |
 | [latch-3](bugs/latch-3-own-issuer-locks-out-its-provider.md) | The upgrade step for a backend locks out all of the provider's players | partly fixed |
 | [latch-5](bugs/latch-5-moved-world-forgets-sole-issuer.md) | A moved world forgets `sole-issuer`, and locks out its players who had not signed in yet | fixed |
@@ -1195,6 +1196,6 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-new-mirror-forgets-a-stall](bugs/x-new-mirror-forgets-a-stall.md) | A stall was told late, or called off, when a stopped zone's mirror was made anew | fixed |
 | [x-token-stays-before-a-lull](bugs/x-token-stays-before-a-lull.md) | A client that resumed kept a token from before transactions that no shard remembers | fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
-| [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | open |
+| [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | fixed |
 | [x-member-listed-twice](bugs/x-member-listed-twice.md) | A client that was listed twice in one group got its changes twice | fixed |
 | [x-empty-frame-for-a-hidden-step](bugs/x-empty-frame-for-a-hidden-step.md) | A view got an empty frame for each step of a row whose column it read | fixed |

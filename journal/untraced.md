@@ -7,7 +7,6 @@ Once a failure is traced to the product, it is fixed or goes into [the known iss
 - [replication-2633](bugs/replication-2633-some-simulated-worlds-stay-stopped.md): Two seeds of the simulator once stalled.
 - [x-model-bounds](bugs/x-model-bounds.md): 19 of the membership model's 65 wide bounds have not run to their end under the present rule for starts. One, with two lost disks and a call in a whole move, never has.
 - [x-slow-backlog](bugs/x-slow-backlog-outlasts-the-healing-limit.md): Two simulated worlds once took over 28 s to work off their backlog.
-- [x-socket-seems-full](bugs/x-socket-seems-full.md): A seed of the focus on shedding broke S6. By its trace the reset was due, and the simulator's socket seemed full for too long.
 - [x-new-seeds](bugs/x-new-seeds.md): One seed of the simulator once broke ST1, and no longer shows it.
-- [x-checker-demands-an-unmigrated-value](bugs/x-checker-demands-an-unmigrated-value.md): The checker can raise a false alarm if a publish and a subscription pass each other on the wire.
+- [x-checker-demands-an-unmigrated-value](bugs/x-checker-demands-an-unmigrated-value.md): The checker can raise a false alarm about a migration after some resumes.
 - [The last sweep](proof.md#the-last-sweeps-and-scripts) has two seeds that broke ST1 and one whose backup forked. They resemble known cases.

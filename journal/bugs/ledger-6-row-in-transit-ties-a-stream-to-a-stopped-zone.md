@@ -26,3 +26,8 @@ A game can free itself by subscribing to the view again, as when its player has 
 ## Cost
 
 None.
+
+## Dropping the result instead
+
+We also weighed dropping such a result after 3 s, as for a migration, and did not build it. That would add a cause of resets to S6, and would lose the events of every passer-by in an outage of a few seconds, which now loses none.
+A [listener](x-manual-limits.md#events-go-on) does not help, since the events that are owed may be in the stopped zone.

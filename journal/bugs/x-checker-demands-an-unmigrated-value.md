@@ -29,4 +29,5 @@ The client never hears of row 0/5, as of any row that enters and leaves within a
 ## Cost
 
 None. The checker still lacks the same rule for a row whose column aims a query. The simulator migrates no such table.
-It also goes by the game that the client knew when it subscribed. If a publish and a subscription pass each other on the wire, or a publish redefines the query, it can still raise this false alarm.
+It goes by the last game that the client was told of before the first snapshot, or by a later one that has redefined the query. `a_subscription_requires_the_migrations_of_a_game_that_redefines_it` in the simulator's `checks` shows the second.
+If a client without partial resets comes back after a publish that redefined one of its queries, the gateway plans its other queries anew too. The checker does not know that, and can still raise this false alarm.

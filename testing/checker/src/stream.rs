@@ -51,6 +51,16 @@ impl Watch {
     }
 }
 
+/// All of a game that defines one of its queries.
+fn definition<'s>(
+    schema: &'s Schema,
+    name: &'s str,
+) -> (Option<&'s QueryDef>, Vec<&'s Type>, Vec<&'s Conditions>) {
+    let query = schema.query_named(name);
+    let types = query.into_iter().flat_map(|query| schema.compound_types_shown(query));
+    (query, types.collect(), schema.conditions_of(name).collect())
+}
+
 /// The token that a connection began with, until its first frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Presented {
@@ -177,6 +187,8 @@ pub struct Stream<'h> {
     /// The subscriptions that were redefined by a game that has come and gone on this connection since the last frame,
     /// or so that they failed.
     was_redefined: Vec<SubscriptionId>,
+    /// The game that last redefined each subscription on this connection. It requires that game's migrations (M2).
+    redefined_by: BTreeMap<SubscriptionId, u64>,
     /// The subscriptions that the present frame ends or replaces, in whose scope a row has changed before its migration
     /// since the last frame.
     pub unreadable: Vec<SubscriptionId>,
@@ -258,6 +270,7 @@ impl<'h> Stream<'h> {
             schema: None,
             game_version: 0,
             was_redefined: Vec::new(),
+            redefined_by: BTreeMap::new(),
             unreadable: Vec::new(),
             takes_partial_resets: false,
             claimed_history: None,
@@ -433,10 +446,16 @@ impl<'h> Stream<'h> {
                 self.game_version = welcome.game_version;
                 self.asked.values_mut().for_each(|it| it.game_version = welcome.game_version);
                 self.schema = welcome.schema.or(self.schema.take());
+                self.redefined_by = self.redefined().map(|id| (id, welcome.game_version)).collect();
             }
             ServerMessage::Game { schema, version } => {
                 self.game_version = version;
                 self.asked.values_mut().filter(|it| it.is_new).for_each(|it| it.game_version = version);
+                let watched = self.watches.values().map(|(watch, _)| &watch.subscription);
+                let changed = watched
+                    .chain(self.asked.values().map(|it| &it.subscription))
+                    .filter(|it| definition(self.schema(), &it.query) != definition(&schema, &it.query));
+                self.redefined_by.extend(Vec::from_iter(changed.map(|it| (it.id, version))));
                 (self.was_redefined, self.schema) = (self.redefined().collect(), Some(schema));
             }
             _ => {}
@@ -572,6 +591,7 @@ impl<'h> Stream<'h> {
                 .get(&id)
                 .map(|asked| (&asked.subscription, asked.when, &asked.answered, asked.game_version));
             if let Some((subscription, asked, answered, game_version)) = going_on.or(waiting) {
+                let game_version = game_version.max(self.redefined_by.get(&id).copied().unwrap_or_default());
                 let lenses = self
                     .as_meant(subscription)
                     .and_then(|it| Lens::of(self.schema(), shared, self.caller, &it));

@@ -5,6 +5,7 @@
 use crate::agenda::{Event, Host};
 use crate::dice::millis;
 use crate::sim::Sim;
+use std::collections::VecDeque;
 use std::time::Duration;
 use zonedb_client::SocketId;
 use zonedb_model::{Key, Moment};
@@ -26,8 +27,9 @@ pub struct Connection {
     /// What is sent comes no sooner than these.
     pub up_at: Moment,
     pub down_at: Moment,
-    /// Messages that the client has yet to read, and how many of them the socket takes.
-    unread: usize,
+    /// When each message leaves that the client has yet to read, and how many of them the socket takes. A server's clock
+    /// runs ahead during its turn, so some may not have left yet.
+    unread: VecDeque<Moment>,
     room: usize,
     pub blocked_since: Option<Moment>,
     /// From its first message until its edge closes it: when it was last told anything, or last had room again.
@@ -79,8 +81,8 @@ impl Sim {
         {
             connection.told_at = Some(self.now);
         }
-        connection.unread += 1;
-        if connection.unread > connection.room && connection.blocked_since.is_none() {
+        connection.unread.push_back(self.now);
+        if connection.unread.len() > connection.room && connection.blocked_since.is_none() {
             connection.blocked_since = Some(self.now);
             self.queue_for_edge(id, Upward::Blocked);
         }
@@ -96,16 +98,24 @@ impl Sim {
     /// The client has taken a message off its socket.
     pub fn mark_read(&mut self, id: usize) {
         let connection = &mut self.connections[id];
-        connection.unread -= 1;
-        if let Some(since) = connection.blocked_since.take_if(|_| connection.unread == 0) {
-            let drained = self.now + connection.latency;
+        connection.unread.pop_front();
+        let Some(since) = connection.blocked_since else { return };
+        let (drained, next) = (self.now + connection.latency, connection.unread.front().copied());
+        // The link is not full while the client has read all that has left.
+        if next.is_some_and(|next| next <= drained) {
+            return;
+        }
+        connection.blocked_since = next.map(|next| next.max(since));
+        if next.is_none() {
             connection.told_at.iter_mut().for_each(|told| *told = drained);
             self.agenda.add(drained, Event::Up(id, Box::new(Upward::Drained)));
-            // A backlog takes seconds over such a link, whatever the gateway does.
-            if connection.room * self.scenario.changes_a_frame < NARROW_BELOW {
-                let full = zonedb_checker::Event::LinkFull(since, drained);
-                self.clients[connection.client].transcript.push(self.now, &full);
-            }
+        }
+        // A backlog takes seconds over such a link, whatever the gateway does.
+        if connection.room * self.scenario.changes_a_frame < NARROW_BELOW
+            && (next.is_none() || since < drained)
+        {
+            let full = zonedb_checker::Event::LinkFull(since, drained);
+            self.clients[connection.client].transcript.push(self.now, &full);
         }
     }
 
@@ -121,7 +131,7 @@ impl Sim {
             latency: self.dice.span(1, 40),
             up_at: self.now,
             down_at: self.now,
-            unread: 0,
+            unread: VecDeque::new(),
             room: self.dice.pick(&[2, 16, 64]),
             blocked_since: None,
             told_at: None,

@@ -1162,3 +1162,29 @@ fn s6_allows_a_reset_only_for_an_unmigrated_row_that_the_query_chooses_among() {
     assert!(forbids_reset_for_unmigrated("near", Key(7), ZONES[1]));
     assert!(!forbids_reset_for_unmigrated("near", Key(7), ZONES[0]));
 }
+
+/// Bug x-checker-demands-an-unmigrated-value. An older subscription reads such a row, so it has no cause for the reset.
+#[test]
+fn a_subscription_requires_the_migrations_of_a_game_that_redefines_it() {
+    let game = GAME
+        .replace("onAdmit, ", "migrate, onAdmit, ")
+        .replace("optional() }", "optional(), xp: t.u32().default(0) }")
+        + "export const near = query({}, (q) => q.from(player).within(0.2).of(player, q.caller));";
+    for (radius, is_broken) in [("0.3", false), ("0.2", true)] {
+        let migrating = game.replace("0.2", radius)
+            + "export const double = migrate(player, (old) => ({ xp: 2 * old.xp }));";
+        let before = zonedb_script::compile(&Sources::single(&game), None).unwrap();
+        let later = zonedb_script::compile(&Sources::single(&migrating), Some(&before)).unwrap();
+        let (mut scene, row) = (Scene::new(&game), player(Key(7), ZONES[0]));
+        scene.commit(ms(2), ZONES[0], Change::Insert(row.clone()));
+        scene.subscribe("near");
+        scene.receive(ms(30), ServerMessage::Game { version: 2, schema: Arc::new(later.schema.clone()) });
+        scene.0.setting.games.insert(2, Arc::new(later));
+        if !is_broken {
+            scene.snapshot(ms(40), "near", Some(Reset::Redefined));
+        }
+        scene.commit(ms(50), ZONES[0], Change::Delete(row));
+        scene.snapshot(ms(100), "near", Some(Reset::Redefined));
+        assert_eq!(scene.breaks(Promise::S6), is_broken, "{radius}");
+    }
+}
