@@ -14,6 +14,7 @@ T4 requires that, or those periods would count twice. The simulator counts runs,
 An expiring connection now refuses the waiting calls too. Seeds 96400177 and 96420194 failed just before that change, and pass with it. The other two had stopped failing earlier.
 
 T4 now states the wait. The simulator requires as many runs as before, and adds to its 28 s the longest time for which T4 has kept one row from its turns since the faults ended. With clocks that agree, that is nothing.
+Seed 7700072 of `--focus migrations` later broke L1 in the same way, on `e57793ce`: a pilgrim's 30 steps kept crossing between clocks that were 2.6 s apart. That game now has the same rule, and the seed passes with no other change.
 
 ## Test
 

@@ -55,7 +55,7 @@ fn time_without_turns(runs: &[Run], since: Moment, spread: Duration) -> Duration
 
 /// By how much the ticks' fixed numbers of runs may end later, because clocks have stayed wrong after the faults.
 pub fn delay_by_clocks(sim: &Sim, since: Moment) -> Duration {
-    if sim.scenario.edition != Edition::Ticking {
+    if !matches!(sim.scenario.edition, Edition::Ticking | Edition::Migrating) {
         return Duration::ZERO;
     }
     let skews = || sim.nodes.iter().map(|node| node.process.skew_micros);
