@@ -1088,7 +1088,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-1962](bugs/backup-1962-restore-into-a-finished-load.md) | A load that has finished cannot be resumed in a world that is restored to its middle | fixed |
 | [backup-1964](bugs/backup-1964-resumed-load-cannot-write-its-record.md) | A load that was resumed in a restored world began anew if it could not write `FILE.resume` | fixed |
 | [queries-1963](bugs/queries-1963-slow-catching-up-fetches-mirrors-again.md) | A gateway that is short of processor time takes minutes to catch up with a large owner's moves | partly fixed |
-| [queries-2631](bugs/queries-2631-snapshot-of-a-restless-owner.md) | The first snapshot of a restless owner's rows is put off again and again | partly fixed |
+| [queries-2631](bugs/queries-2631-snapshot-of-a-restless-owner.md) | The first snapshot of a restless owner's rows is put off again and again | fixed |
 | [checks-2210](bugs/checks-2210-a-burst-is-shed-on-a-busy-machine.md) | A test of a stopped zone failed on a busy machine, because a part of its burst was shed | fixed |
 | [checks-1900](bugs/checks-1900-a-tests-port-is-in-use.md) | A server in a test cannot listen on the port that was reserved for it | fixed |
 | [edges-1920](bugs/edges-1920-stopping-gateway-closes-idle-clients.md) | A stopping gateway closed its idle direct clients at once | fixed |

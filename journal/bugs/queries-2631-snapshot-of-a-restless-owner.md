@@ -1,6 +1,6 @@
 # queries-2631: The first snapshot of a restless owner's rows is put off again and again
 
-**Status:** partly fixed
+**Status:** fixed
 
 ## How it showed
 
@@ -20,6 +20,11 @@ A snapshot fetches a zone's tables together with the owner's row. While it waits
 
 `the_first_snapshot_of_a_restless_owners_rows_is_not_put_off`, in `crates/gateway/tests/gateway/large_owners.rs`. If a feed snapshot takes 1 s, the first snapshot took 1.1 s for an owner that stays, and 3.1 s for one that goes round three zones.
 
-## What is left
+## An owner that sets out late
 
-An owner that sets out after the last search is still followed zone by zone. `the_first_snapshot_of_the_rows_of_an_owner_that_sets_out_late_is_not_put_off` is expected to fail. Searches without end would cost every waiting snapshot ten requests a second.
+An owner that set out after the last search was still followed zone by zone. Searches without end would cost every waiting snapshot ten requests a second, so they now begin again whenever the snapshot turns out to need another zone.
+An answer is also used at the next turn, and no longer only at the next search. `the_first_snapshot_of_the_rows_of_an_owner_that_sets_out_late_is_not_put_off` was expected to fail, and now passes.
+
+## Cost
+
+Up to eight searches for each further zone that a snapshot of an owner's rows waits for.

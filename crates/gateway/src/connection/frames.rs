@@ -43,7 +43,8 @@ const OPENING_WEIGHT_MAX: usize = 6 * WHOLE_TABLES_WEIGHT;
 const WHOLE_TABLES_WEIGHT: usize = 16;
 /// A mirror that has not come by then is waiting for its node, and no longer holds up others.
 const OPENING_TAKES: Duration = Duration::from_millis(200);
-/// While a snapshot waits for a mirror, its owners are searched for this often, and at most this many times in all.
+/// While a snapshot waits for a mirror, its owners are searched for this often, and at most this many times until
+/// it needs another zone.
 const SCOUTING_EVERY: Duration = Duration::from_millis(100);
 const SCOUTINGS_MAX: usize = 8;
 /// A frame that has grown to this size is a long one. A shorter one counts against its edge's window.
@@ -523,7 +524,11 @@ impl Connection {
         let feeds = &mut services.feeds;
         match wait {
             Wait::Mirrors(wants) => {
+                let asked = self.pace.asked.len();
                 self.ask_for_mirrors(cx, services, &wants);
+                if self.pace.asked.len() > asked && self.pace.scouting.is_some() {
+                    self.pace.scouting = Some((cx.now, 0));
+                }
                 let lacking = wants.iter().find(|want| !services.feeds.has(want))?.shard;
                 self.wake_when(&mut services.feeds, lacking, Awaited::Mirror);
                 self.scout(cx, services);
@@ -573,17 +578,21 @@ impl Connection {
     /// after another. The searches only teach the router, and no frame rests on their answers.
     fn scout(&mut self, cx: &mut Context, services: &mut Services) {
         let (due, count) = *self.pace.scouting.get_or_insert((cx.now + SCOUTING_EVERY, 0));
-        if cx.now < due || count == SCOUTINGS_MAX {
+        let is_due = cx.now >= due && count < SCOUTINGS_MAX;
+        // The last search may have been answered since.
+        if !is_due && (count == 0 || cx.now >= due) {
             return;
         }
         let owners = Vec::from_iter(self.stream.starting.due_owners().take(SCOUTINGS_MAX));
         let Some(&(next, _)) = owners.iter().cycle().nth(count) else { return };
-        self.pace.scouting = Some((cx.now + SCOUTING_EVERY, count + 1));
         let wants = Vec::from_iter(owners.iter().filter_map(|&(owner, feed_filter)| {
             Some(Want { shard: services.router.last_known_shard(owner)?, since: None, feed_filter })
         }));
         self.ask_for_mirrors(cx, services, &wants);
-        services.router.start(cx, ASKER, next, Ask::Locate(next));
+        if is_due {
+            self.pace.scouting = Some((cx.now + SCOUTING_EVERY, count + 1));
+            services.router.start(cx, ASKER, next, Ask::Locate(next));
+        }
     }
 
     /// Keeps the mirrors that a stream lacks coming, and asks for a bounded number of new ones. Taking in a zone's

@@ -121,9 +121,8 @@ fn the_first_snapshot_of_a_restless_owners_rows_is_not_put_off() {
     assert!(restless <= 2 * still, "the snapshot was put off from {still:?} to {restless:?}");
 }
 
-/// What is left of queries-2631.
+/// The same bug. The owner sets out after the first searches have ended.
 #[test]
-#[should_panic(expected = "the snapshot was put off")]
 fn the_first_snapshot_of_the_rows_of_an_owner_that_sets_out_late_is_not_put_off() {
     let (still, restless) = (wait_for_first_snapshot(None), wait_for_first_snapshot(Some(8)));
     assert!(restless <= 2 * still, "the snapshot was put off from {still:?} to {restless:?}");
