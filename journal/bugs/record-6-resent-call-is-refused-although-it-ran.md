@@ -12,7 +12,7 @@ Only a writer with a majority looked in a row's record of calls.
 
 ## Fix
 
-Any replica that would decline a call for lack of a writer first looks there, and repeats an answer that has committed. If no running replica has it, the call is still refused, which is [calls-430](calls-430-resent-call-can-be-unknown.md).
+Any replica that would decline a call for lack of a writer first looks there, and repeats an answer that has committed. If no running replica has it, the gateway goes on asking, within the bounds of [calls-430](calls-430-resent-call-can-be-unknown.md).
 
 ## Test
 

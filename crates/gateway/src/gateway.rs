@@ -19,7 +19,7 @@ use crate::first_plan::FirstPlan;
 use crate::hub::News;
 use crate::key_claims::{self, Caller, KeyClaims, Settled};
 use crate::presences::{Departure, Presences};
-use crate::router::Router;
+use crate::router::{Refusal, Router};
 use crate::scheduler::Blocker;
 use crate::service_calls::{ServiceCall, ServiceCalls};
 use crate::signing_record::{Guest, SigningRecord};
@@ -476,7 +476,7 @@ impl Gateway {
         self.cx.now = now;
         if let Some(client) = self.clients.peek_named(id).map(|connection| connection.client) {
             self.with(client, |connection, cx, services| {
-                connection.look_up(cx, services, call);
+                connection.look_up(cx, services, call, Refusal::Unavailable);
                 Ok(())
             });
         }

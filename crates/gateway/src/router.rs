@@ -21,6 +21,7 @@
 
 mod dispatches;
 mod new_game;
+mod resends;
 mod routes;
 mod search;
 #[cfg(test)]
@@ -96,6 +97,8 @@ pub struct Router {
     /// The clients for whom the head of a line has lately had to wait for another attempt, each with when that is due.
     declined: FastMap<ClientId, Moment>,
     awaited_verdicts: FastMap<ClientId, verdicts::AwaitedVerdict>,
+    /// The lines of which a call is being looked for. See `resends`.
+    lookups: FastMap<(ClientId, RowId), resends::Lookups>,
     routes: Routes,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
@@ -144,7 +147,7 @@ pub enum Refusal {
     Overloaded,
     Unavailable,
     Limit(Limit),
-    /// The game does not take the call, and an inquiry has found no first answer.
+    /// The game or the gateway does not take the call, and an inquiry has found no first answer.
     Invalid(Box<Error>),
 }
 
@@ -235,8 +238,10 @@ struct Dispatch {
     is_called_off: bool,
     /// A writer has declined its call as early, which it also does when it has taken the call's arrival instead.
     was_early: bool,
-    /// For an inquiry: why the game does not take the call.
-    objection: Option<Box<Error>>,
+    /// Its call was born before its connection. See `resends`.
+    is_resent: bool,
+    /// For an inquiry: the refusal that the call gets if it has not run.
+    objection: Option<Refusal>,
     /// The last attempt, until it is declined or thought lost.
     flying: Option<(ShardId, NodeId, Moment)>,
     /// That attempt follows one that has been declined.
@@ -292,6 +297,7 @@ impl Router {
             backoffs: FastMap::default(),
             declined: FastMap::default(),
             awaited_verdicts: FastMap::default(),
+            lookups: FastMap::default(),
             routes,
             pauses,
             next_forgetting: Moment(0),
@@ -403,11 +409,6 @@ impl Router {
         self.begin(cx, (client, row), route, ask, claims, may_have_run);
     }
 
-    /// Starts an inquiry about a call that may have run. It joins no line, since later calls have gone ahead.
-    pub fn start_lookup(&mut self, cx: &mut Context, client: ClientId, inquiry: Call) {
-        self.begin(cx, (client, inquiry.row), RouteHint::default(), Ask::Call(inquiry), None, true);
-    }
-
     fn begin(
         &mut self,
         cx: &mut Context,
@@ -447,6 +448,7 @@ impl Router {
             is_paused: false,
             is_called_off: false,
             was_early: false,
+            is_resent: false,
             objection: None,
             flying: None,
             is_doomed: false,
@@ -464,13 +466,22 @@ impl Router {
         client: ClientId,
         call: Call,
         claims: Option<Arc<Claims>>,
-        objection: Option<Box<Error>>,
+        (objection, is_resent): (Option<Box<Error>>, bool),
         route: &mut RouteHint,
     ) {
+        if is_resent && self.is_held_back(cx.now, (client, call.row)) {
+            return self.start_lookup(
+                cx,
+                client,
+                call,
+                objection.map_or(Refusal::Overloaded, Refusal::Invalid),
+            );
+        }
         let serial = self.latest() + 1;
         self.begin_unless_held_back(cx, (client, call.row), *route, Ask::Call(call), claims);
         if let Some(dispatch) = self.dispatches.get_mut(serial) {
-            (dispatch.objection, *route) = (objection, dispatch.route);
+            (dispatch.objection, dispatch.is_resent) = (objection.map(Refusal::Invalid), is_resent);
+            *route = dispatch.route;
         }
     }
 
@@ -646,7 +657,8 @@ impl Router {
                     self.awaited_verdicts.remove(&dispatch.client);
                 }
                 route.into_iter().for_each(|route| route.unanswered_since = None);
-                let refusal = dispatch.objection.take().map_or(Refusal::Unavailable, Refusal::Invalid);
+                let refusal = dispatch.objection.take().unwrap_or(Refusal::Unavailable);
+                dispatch.is_resent = false;
                 return self.finish(cx, serial, Err(refusal));
             }
             Decline::Late(clock) => _ = cx.node_clocks.insert(node, (clock, cx.now)),
@@ -782,7 +794,9 @@ impl Router {
         result: Result<Answer, Refusal>,
         sent: RowsSent,
     ) {
+        let is_spared = result.as_ref().is_err_and(|why| self.is_spared(cx, &self.dispatches[serial], why));
         let dispatch = self.dispatch(serial);
+        let objection = dispatch.objection.take();
         let Dispatch { client, row, mut route, began, previous, next, was_early, is_in_line, .. } = *dispatch;
         // Only this part of the dispatch is worth moving.
         let (ask, undeclined) = (std::mem::replace(&mut dispatch.ask, Ask::Locate(row)), dispatch.open.len());
@@ -820,7 +834,24 @@ impl Router {
         {
             self.start(cx, client, row, Ask::Await { call: call.id, site: CallSite { shard, position } });
         }
-        self.finished.push_back(Finished { client, ask, began, result, sent, undeclined });
+        let looked_for = if let Ask::Call(call) = &ask
+            && !is_in_line
+        {
+            Some((call.id.number, result.is_err()))
+        } else {
+            None
+        };
+        match (ask, result) {
+            (Ask::Call(call), Err(refusal)) if is_spared => {
+                self.start_lookup(cx, client, call, objection.unwrap_or(refusal));
+            }
+            (ask, result) => {
+                self.finished.push_back(Finished { client, ask, began, result, sent, undeclined })
+            }
+        }
+        if let Some((number, has_not_run)) = looked_for {
+            self.continue_lookups(cx, (client, row), number, has_not_run);
+        }
         next.into_iter().for_each(|next| self.resume(cx, next, self.dispatches[next].burst));
     }
 

@@ -118,7 +118,14 @@ impl ServiceCalls {
         };
         self.unanswered += 1;
         let client = ClientId { slot: SLOT, serial: ticket };
-        services.router.start_call(cx, client, call, Some(claims.into()), objection, &mut Default::default());
+        services.router.start_call(
+            cx,
+            client,
+            call,
+            Some(claims.into()),
+            (objection, false),
+            &mut Default::default(),
+        );
         Ok(())
     }
 

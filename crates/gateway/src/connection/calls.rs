@@ -12,7 +12,7 @@ use std::time::Duration;
 use zonedb_format::request::{self, Ask, Function, Limit, Outcome, RowsSent};
 use zonedb_model::access::Claims;
 use zonedb_model::{CallId, Cells, Key, Moment, RowId, Timestamp, Value, preload};
-use zonedb_protocol::{Answer, Call, Error, ErrorCode, ServerMessage};
+use zonedb_protocol::{Answer, CALL_WINDOW, Call, Error, ErrorCode, ServerMessage};
 
 /// A call from further in the future could make its row answer "unknown" to other clients for that long.
 const BORN_AHEAD_LIMIT: Duration = Duration::from_secs(30);
@@ -21,6 +21,8 @@ const WAITING_ANSWERS_MAX: usize = 64;
 
 pub struct Calls {
     last_number: u64,
+    /// How many more of its calls may count as sent before. Those come ahead of all new ones.
+    resends_left: usize,
     /// The route of its latest call, which is most likely that of the next.
     last_route: RouteHint,
     unanswered: usize,
@@ -37,6 +39,7 @@ impl Calls {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
         Self {
             last_number: 0,
+            resends_left: limits.unanswered_calls.min(CALL_WINDOW as usize),
             last_route: RouteHint::default(),
             unanswered: 0,
             unanswered_bytes: 0,
@@ -91,6 +94,8 @@ impl Connection {
         self.calls.last_number = call.number;
         cx.metrics.calls += 1;
         services.feeds.work.add_bytes(call.args.view().bytes().len());
+        let is_resent = self.calls.resends_left > 0 && is_from_earlier_connection(self, &call);
+        self.calls.resends_left = if is_resent { self.calls.resends_left - 1 } else { 0 };
         let refusal = refusal.or_else(|| refuse_stand_in(&call.name));
         let admitted = match refusal.map_or_else(|| self.admit(cx, services, &call), Err) {
             Ok(row) => Ok((row, None)),
@@ -101,6 +106,12 @@ impl Connection {
                 if cx.map().game_version <= 1 =>
             {
                 Err(error)
+            }
+            Err(error @ Error { code: ErrorCode::Limit | ErrorCode::Overloaded, .. })
+                if is_resent && awaits_first_answer(self, cx, &services.router, &call, cx.now) =>
+            {
+                self.look_up(cx, services, call, Refusal::Invalid(error.into()));
+                return Ok(());
             }
             Err(error) => inquire(cx, self.player.key, &mut call, error),
         };
@@ -113,17 +124,25 @@ impl Connection {
         };
         let call = self.take_up(cx, row, call, objection.is_some());
         let claims = self.access.all_claims();
-        services.router.start_call(cx, self.client, call, claims, objection, &mut self.calls.last_route);
+        services.router.start_call(
+            cx,
+            self.client,
+            call,
+            claims,
+            (objection, is_resent),
+            &mut self.calls.last_route,
+        );
         Ok(())
     }
 
     /// Looks for the first answer of a call that has been refused here, for as long as a call that may have run is tried.
-    pub fn look_up(&mut self, cx: &mut Context, services: &mut Services, mut call: Call) {
+    /// It gets this `refusal` if it has not run.
+    pub fn look_up(&mut self, cx: &mut Context, services: &mut Services, mut call: Call, refusal: Refusal) {
         let Some(row) = into_inquiry(cx, self.player.key, &mut call) else {
             return self.answer(cx, call.number, Answer::Unknown);
         };
         let call = self.take_up(cx, row, call, true);
-        services.router.start_lookup(cx, self.client, call);
+        services.router.start_lookup(cx, self.client, call, refusal);
     }
 
     /// Counts a call as unanswered, and prepares it for its shard.
@@ -298,6 +317,24 @@ impl Connection {
     }
 }
 
+/// Whether a call was born before this connection, in a session that has had another.
+fn is_from_earlier_connection(connection: &Connection, call: &Call) -> bool {
+    call.born < connection.clock.began_at && !zonedb_edge::is_first(connection.number)
+}
+
+/// Whether a call that `came` then may have run, and must not be refused without a look at its row's record.
+pub(super) fn awaits_first_answer(
+    connection: &Connection,
+    cx: &Context,
+    router: &Router,
+    call: &Call,
+    came: Moment,
+) -> bool {
+    is_from_earlier_connection(connection, call)
+        && row_in_any_game(cx, connection.player.key, call)
+            .is_some_and(|row| router.outlasts_stop(cx, row, call.born, came))
+}
+
 /// Checks that the gateway has room for a call, and that the game takes it from this caller at the time `wall`.
 /// Returns the row that it is addressed to.
 pub fn check_call(
@@ -342,10 +379,14 @@ pub fn inquire(
 
 /// Drops the arguments that an inquiry does not need, and returns the call's row, if any version of the game gives it one.
 fn into_inquiry(cx: &Context, caller: Key, call: &mut Call) -> Option<RowId> {
-    let name = &*call.name;
-    let row = cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)?;
+    let row = row_in_any_game(cx, caller, call)?;
     call.args = Cells::default();
     Some(row)
+}
+
+fn row_in_any_game(cx: &Context, caller: Key, call: &Call) -> Option<RowId> {
+    let name = &*call.name;
+    cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)
 }
 
 /// `None` if the call has asked, and the router has gone on to wait for the outcome of its exchange.

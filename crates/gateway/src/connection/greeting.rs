@@ -7,6 +7,7 @@
 //! Every gateway holds the `Welcome` back in a game whose `onAdmit` hook can refuse the connection, and for a moment if
 //! a node has warned that it is about to see this very player off.
 
+use super::calls::awaits_first_answer;
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
 use std::time::Duration;
@@ -126,6 +127,12 @@ impl Connection {
                 false => "this gateway cannot reach this player's zone, where the game's `onAdmit` must run",
             };
             let error = Error::new(ErrorCode::Unavailable, why);
+            if let Some(mut greeting) = self.greeting.take() {
+                greeting.early.retain(|message| {
+                    !matches!(message, ClientMessage::Call(call) if awaits_first_answer(self, cx, &services.router, call, self.clock.since))
+                });
+                self.greeting = Some(greeting);
+            }
             self.refuse_early_calls(cx, &error);
             return Err(Farewell::HandOver(Err(error.into())));
         }

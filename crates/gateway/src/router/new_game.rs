@@ -3,7 +3,7 @@
 //! A node declines a request that was prepared for another game if that could matter, so each attempt is prepared for
 //! the gateway's present game. A call that this game does not take goes on as an inquiry, since it may have run already.
 
-use super::Dispatch;
+use super::{Dispatch, Refusal};
 use crate::context::Context;
 use crate::fitting::fit_call;
 use zonedb_format::request::{Ask, Call, Function, Presence};
@@ -21,7 +21,8 @@ impl Dispatch {
                     (cx.map().game_version, cx.schema.access().readable(claims));
                 call.arrival.iter_mut().for_each(|news| update_arrival(news, cx, claims));
                 if let Some(objection) = objection_to(call, cx, claims) {
-                    (call.name, self.objection) = (Function::Inquiry, Some(objection.into()));
+                    (call.name, self.objection) =
+                        (Function::Inquiry, Some(Refusal::Invalid(objection.into())));
                     // An attempt whose reply has not come may have opened the caller's lease.
                     self.was_early |= !self.open.is_empty();
                 }

@@ -257,19 +257,108 @@ fn has_commit(told: &[ServerMessage]) -> bool {
     told.iter().any(|it| matches!(it, ServerMessage::Answer { answer: Answer::Committed { .. }, .. }))
 }
 
-/// The bug calls-430 is open: this attempt is refused, and a client that has sent it again then reports the call as unknown.
+/// A gateway to which a session has just connected for this time, and sent a call that was born so long before.
+fn resending(mut rig: Rig, connection: u64, age: Duration) -> Rig {
+    let born = Timestamp(rig.now.0);
+    rig.pass(age, |_| Ok(first_answer()));
+    rig.connection = connection;
+    let id = rig.connect(1, None);
+    let ClientMessage::Call(call) = join(1, Cells::default()) else { unreachable!() };
+    rig.gateway.on_client(rig.now, id, ClientMessage::Call(Call { born, ..call }));
+    rig
+}
+
+fn has_refusal(told: &[ServerMessage]) -> bool {
+    told.iter().any(|it| matches!(it, ServerMessage::Answer { answer: Answer::Refused(_), .. }))
+}
+
+/// The bug calls-430.
 #[test]
-#[should_panic(expected = "the first answer was not given")]
 fn a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards() {
+    for decline in [Decline::NotWriter(None), Decline::Overloaded, Decline::Early] {
+        let mut rig = resending(with_join(), 2, Duration::from_secs(3));
+        assert!(!has_refusal(&rig.pass(Duration::from_secs(8), |_| Err(decline.clone()))), "{decline:?}");
+        assert!(has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))), "{decline:?}");
+    }
+}
+
+#[test]
+fn a_call_that_is_sent_again_at_once_outlasts_a_stop_if_its_zone_was_running_at_its_birth() {
     let mut rig = with_join();
-    rig.connection = 2;
     let id = rig.connect(1, None);
     rig.gateway.on_client(rig.now, id, join(1, Cells::default()));
+    let mut rig = resending(rig, 2, Duration::from_millis(50));
+    assert!(!has_refusal(&rig.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)))));
+    assert!(has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))));
+}
+
+/// The rest of calls-430 is open: this gateway cannot tell the call from a new one that is sent ahead of the `Welcome`.
+#[test]
+#[should_panic(expected = "the first answer was not given")]
+fn a_call_that_is_sent_again_at_once_to_a_gateway_that_knows_nothing_of_its_zone_gets_its_first_answer() {
+    let mut rig = resending(with_join(), 2, Duration::ZERO);
     rig.pass(Duration::from_secs(3), |_| Err(Decline::NotWriter(None)));
     assert!(
         has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))),
         "the first answer was not given"
     );
+}
+
+#[test]
+fn a_call_that_was_first_sent_during_a_stop_is_refused_in_time_on_a_later_connection() {
+    let mut rig = with_join();
+    let id = rig.connect(1, None);
+    rig.gateway.on_client(rig.now, id, join(1, Cells::default()));
+    rig.pass(Duration::from_secs(2), |_| Err(Decline::NotWriter(None)));
+    for (rig, connection, age) in [(rig, 2, 3000), (with_join(), 2, 500), (with_join(), 1, 3000)] {
+        let mut rig = resending(rig, connection, Duration::from_millis(age));
+        assert!(has_refusal(&rig.pass(Duration::from_secs(2), |_| Err(Decline::NotWriter(None)))), "{age}");
+    }
+}
+
+#[test]
+fn a_gateway_without_room_gives_a_call_that_is_sent_again_its_first_answer_and_does_not_run_it() {
+    for has_run in [true, false] {
+        let join = CallDef { name: "join".into(), table: TableId(0), key: None, params: Vec::new() };
+        let schema = Schema { calls: vec![join], ..Schema::default() };
+        let full = Rig::new(schema, |config| config.limits.all_unanswered_bytes = 0);
+        let told = resending(full, 2, Duration::from_secs(3)).pass(Duration::from_secs(1), |ask| {
+            assert!(matches!(ask, Ask::Call(call) if call.name == request::Function::Inquiry));
+            if has_run { Ok(first_answer()) } else { Err(Decline::NotRun) }
+        });
+        assert_eq!([has_commit(&told), has_refusal(&told)], [has_run, !has_run]);
+    }
+}
+
+#[test]
+fn hundreds_of_calls_that_are_sent_again_ask_a_stopped_zone_no_more_often_than_one() {
+    let questions = [1, 300].map(|count| {
+        let mut rig = with_join();
+        rig.pass(Duration::from_secs(3), |_| unreachable!());
+        rig.connection = 2;
+        let id = rig.connect(1, None);
+        (1..=count).for_each(|number| rig.gateway.on_client(rig.now, id, join(number, Cells::default())));
+        let (mut told, mut questions) =
+            (rig.pass(Duration::from_secs(2), |_| Err(Decline::NotWriter(None))), 0);
+        told.extend(rig.pass(Duration::from_secs(3), |_| {
+            questions += 1;
+            Err(Decline::NotWriter(None))
+        }));
+        assert!(!has_refusal(&told));
+        let told = rig.pass(Duration::from_secs(1), |ask| {
+            questions += 1;
+            if matches!(ask, Ask::Call(call) if call.id.number <= 5) {
+                Ok(first_answer())
+            } else {
+                Err(Decline::NotRun)
+            }
+        });
+        let answers =
+            |test: fn(&[ServerMessage]) -> bool| told.chunks(1).filter(|it| test(it)).count() as u64;
+        assert_eq!([answers(has_commit), answers(has_refusal)], [count.min(5), count.saturating_sub(5)]);
+        questions
+    });
+    assert!(questions[1] < questions[0] + 20, "{questions:?}");
 }
 
 /// The bug calls-430 is open: a gateway waits only 30 s for the end of an exchange.
