@@ -1,6 +1,7 @@
 //! One node and one gateway, joined by a network and a disk that take no time.
 
 use crate::Setup;
+use crate::observed::Observed;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -213,13 +214,6 @@ fn start_node(
         limits: zonedb_node::Limits::default(),
     };
     let (exceptions, time_limit) = (exceptions.clone(), setup.time_limit);
-    let load = move |game: &_| {
-        let exceptions = exceptions.clone();
-        zonedb_script::load_observed(
-            game,
-            Some(time_limit),
-            Box::new(move |failure| exceptions.borrow_mut().push(failure.into())),
-        )
-    };
+    let load = move |game: &_| Observed::load(game, time_limit, exceptions.clone());
     Node::new(config, disk.clone(), Box::new(load), now, wall_at(now))
 }

@@ -222,6 +222,7 @@ impl Logic for Scheduler {
 
     fn on_fault(&mut self, entry: Entry, fault: Fault) {
         self.counts.count_fault(function_of(entry), self.current.0, fault, self.paid_at);
+        self.logic.on_fault(entry, fault);
     }
 
     fn must_wait(&self, entry: Entry) -> bool {

@@ -97,6 +97,23 @@ test("an exception can be expected", async (world) => {
     assert!(has_passed && output.contains("All 4 passed"), "{output}");
 }
 
+/// Bug walls-3.
+#[test]
+fn a_run_that_is_made_again_once_its_index_is_whole_fails_no_test() {
+    let more = r#"export const rock = table({ id: t.key(), at: t.position(), ore: t.u32().indexed() });
+export const mine = call(player, { ore: t.u32() }, (ctx, { ore }) => ctx.find(rock, "ore", ore)[0].ore);"#;
+    let tests = r#"test("a rock is found", { zones: [1, 1] }, async (world) => {
+  world.load("rock", Array.from({ length: 20000 }, (_, ore) => ({ at: { x: 5, y: 5 }, ore })));
+  const ada = await join(world, 1, 5);
+  assert.equal((await ada.call("mine", { ore: 7 })).value, 7);
+  assert.equal(world.takeExceptions(), []);
+  await assert.rejects(ada.call("mine", { ore: 20000 }));
+  assert.equal(world.takeExceptions().length, 1);
+});"#;
+    let (has_passed, output) = run_with(more, tests, &[]);
+    assert!(has_passed, "{output}");
+}
+
 #[test]
 fn a_test_fails_with_its_line_whatever_goes_wrong() {
     let tests = r#"test("assertion", (world) => assert.equal(world.rows("player"), [1]));
