@@ -10,7 +10,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 
 | Part | The current design | Superseded |
 |---|---|---|
-| Transactions | [Transactions](shard-transactions.md), [the layers](shard-layers.md), [chores that take turns](rotation-of-chores.md), [large transactions](large-transactions.md), [large zones](large-zones.md), [freezing a shard](freezing-a-shard.md), [old values](old-values.md) | |
+| Transactions | [Transactions](shard-transactions.md), [the layers](shard-layers.md), [chores that take turns](rotation-of-chores.md), [what waits](waiting-in-slices.md), [large transactions](large-transactions.md), [large zones](large-zones.md), [freezing a shard](freezing-a-shard.md), [old values](old-values.md) | |
 | Moves, keys and rooms | [Moves](moves.md), [keys and homes](keys-and-homes.md), [restless rows](stays.md), [owners of several tables](several-owners.md), [rooms](rooms.md), [seeing over borders](seeing-over-borders.md) | |
 | Calls and messages | [Call records](call-records.md), [requests with replies](requests-and-replies.md), [committed work](committed-work.md), [rechecks](rechecks.md), [who pays](who-pays.md), [errors for callers](errors-for-callers.md), [seeing players off](seeing-players-off.md) | |
 | The game | [The game's runtime](game-runtime.md), [imports](imports.md), [ignoring nothing](ignoring-nothing.md), [ticks](ticks.md), [sharing the thread](sharing-the-thread.md), [shared tables](shared-tables.md) | [Stopping scripts](stopping-scripts.md) (its sharing of the thread) |

@@ -579,7 +579,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [brink-9](bugs/brink-9-idle-logins-have-no-brake.md) | A storm of idle logins has no brake | fixed |
 | [history-2](bugs/history-2-busy-tick-starves-a-migration.md) | A busy tick keeps its zone from ever migrating its rows | fixed |
 | [k-full-letters](bugs/k-full-letters.md) | One waiting step refuses a whole export, and 64 MiB of dead letters stop their senders | open |
-| [k-large-zone](bugs/k-large-zone.md) | A zone of millions of rows waits for seconds at each change of writer, and one script can hold its node | open |
+| [k-large-zone](bugs/k-large-zone.md) | A zone of millions of rows waits for seconds at each change of writer, and one script can hold its node | partly fixed |
 | [peak-1](bugs/peak-1-world-does-not-return-from-a-power-cut.md) | After a power cut of nodes and gateways, a busy world does not come back | fixed |
 | [quorum-1](bugs/quorum-1-stop-ends-before-its-demotions.md) | An orderly restart beside a dead machine left part of a large world stopped | fixed |
 | [quorum-3](bugs/quorum-3-restart-during-a-repair.md) | With five replicas, two dead machines and a restart during their repair stop shards for good | open |
@@ -592,13 +592,13 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-accepted-time-is-forgotten](bugs/x-accepted-time-is-forgotten.md) | A crash just after `accept-time` made the world wait for it again | fixed |
 | [sockets-2](bugs/sockets-2-failed-fetch-waits-ten-minutes.md) | A gateway whose first request to its provider fails stays unready for ten minutes | fixed |
 | [sockets-3](bugs/sockets-3-queued-guest-blocks-other-connects.md) | A new guest in the queue of logins blocks every other `connect` of its device | fixed |
-| [trails-10](bugs/trails-10-waiting-replies-block-the-way-round.md) | Replies that wait for a fix keep other players' messages from going round a stopped home | open |
+| [trails-10](bugs/trails-10-waiting-replies-block-the-way-round.md) | Replies that wait for a fix keep other players' messages from going round a stopped home | fixed |
 | [trails-12](bugs/trails-12-evictions-starve-the-other-chores.md) | While a zone has a backlog of evictions, it runs no tick, timer or message | fixed |
-| [trails-13](bugs/trails-13-stopped-directory-blocks-the-way-round.md) | While the directory is stopped too, messages do not go round a stopped home | open |
+| [trails-13](bugs/trails-13-stopped-directory-blocks-the-way-round.md) | While the directory is stopped too, messages do not go round a stopped home | fixed |
 | [trails-4](bugs/trails-4-tick-of-zero.md) | A gateway panics if both of its ticks are 0 | fixed |
 | [trails-9](bugs/trails-9-messages-starve-a-migration.md) | A steady backlog of messages keeps a zone from migrating its rows | fixed |
-| [walls-6](bugs/walls-6-waiting-timers-stop-a-node.md) | Many timers that wait stop their whole node for seconds | open |
-| [walls-7](bugs/walls-7-throttled-timers-take-a-node.md) | A throttled handler with many timers takes its node's whole thread | open |
+| [walls-6](bugs/walls-6-waiting-timers-stop-a-node.md) | Many timers that wait stop their whole node for seconds | fixed |
+| [walls-7](bugs/walls-7-throttled-timers-take-a-node.md) | A throttled handler with many timers takes its node's whole thread | fixed |
 | [x-slow-catch-up](bugs/x-slow-catch-up.md) | Clients catch up more slowly after an overload than their test allows | fixed |
 | [chimes-1](bugs/chimes-1-outage-ends-a-tick-for-good.md) | One outage ends a correct tick for good | fixed |
 | [chimes-2](bugs/chimes-2-old-writer-stops-senders.md) | The new dead letters make a writer of release 0.5 stop their senders | fixed |
@@ -608,8 +608,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [vault-5](bugs/vault-5-retyped-struct-stops-the-loader.md) | A retyped struct stopped the guide's loader for good | fixed |
 | [ember-1](bugs/ember-1-short-stall-ends-a-stop.md) | A short stall of the third node ended an orderly stop before its demotions | fixed |
 | [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | partly fixed |
-| [sieve-1](bugs/sieve-1-short-stop-stalls-a-tick-of-many-rows.md) | A short stop stalls a costly tick of many rows for minutes | open |
-| [sieve-2](bugs/sieve-2-moving-row-behind-a-failing-one.md) | A row that moves in each period, behind a row that always fails, never has its tick again | partly fixed |
+| [sieve-1](bugs/sieve-1-short-stop-stalls-a-tick-of-many-rows.md) | A short stop stalls a costly tick of many rows for minutes | fixed |
+| [sieve-2](bugs/sieve-2-moving-row-behind-a-failing-one.md) | A row that moves in each period, behind a row that always fails, never has its tick again | fixed |
 
 ## Other broken promises
 
@@ -675,7 +675,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [clients-29](bugs/clients-29-the-tarballs-documents-link-to-files-that-it.md) | The tarball's documents linked to files that it did not have | fixed |
 | [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | fixed |
 | [backup-601](bugs/backup-601-a-load-that-meets-an-existing-row-advises-a-futile-retry.md) | A load that meets an existing row advises a retry that cannot succeed | fixed |
-| [calls-430](bugs/calls-430-resent-call-can-be-unknown.md) | A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s | open |
+| [calls-430](bugs/calls-430-resent-call-can-be-unknown.md) | A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s | partly fixed |
 | [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | fixed |
 | [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | in the fault model |
 | [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |
@@ -840,7 +840,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trails-2](bugs/trails-2-one-crossing-doubles-every-later-call.md) | After one border crossing, every later call of a player takes over twice as long | fixed |
 | [trails-8](bugs/trails-8-rebalancing-stops-guests.md) | Rebalancing stops guests for good if `guest-url` has only the public address | fixed |
 | [walls-2](bugs/walls-2-timers-set-aside-fire-in-a-pause.md) | Timers that were set aside go on firing while the game is paused | fixed |
-| [walls-3](bugs/walls-3-test-fails-a-correct-game.md) | `zonedb test` fails a correct game in a zone of about 7,000 rows or more | open |
+| [walls-3](bugs/walls-3-test-fails-a-correct-game.md) | `zonedb test` fails a correct game in a zone of about 7,000 rows or more | fixed |
 | [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | open |
 | [chimes-5](bugs/chimes-5-publish-forgets-a-failing-tick.md) | A publish forgets a failing tick, and does not run it again | fixed |
 | [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | fixed |

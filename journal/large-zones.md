@@ -89,7 +89,7 @@ Forgetting was never what keeps a call from running twice: a forgotten call is a
 
 ## Not covered
 
-- The three steps that [the manual lists](../docs/limits.md#a-large-zone): wide searches, the snapshot for a neighbour, and a shared table's new index.
-- Work that grows with something that has a quota, or with the players online: counting parked messages and dead letters at a failover, and the scan of leases each second.
+- Wide searches. The snapshot for a neighbour and a shared table's new index were [sliced later](waiting-in-slices.md), with what waits.
+- Work that grows with something that has a quota, or with the players online: counting dead letters at a failover, and the scan of leases each second.
 - A call that needs an index waits 3 to 10 s after each change of writer in this zone. Followers of large zones could keep their indexes too.
 - The zone could open before the timers' runs are merged, which would save about half of that wait.

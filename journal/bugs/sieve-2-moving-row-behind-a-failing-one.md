@@ -1,6 +1,6 @@
 # sieve-2: A row that moves in each period, behind a row that always fails, never has its tick again
 
-**Status:** partly fixed
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -13,8 +13,8 @@ Once a row of a pass had gone unpaid, the shorter retries of the others waited f
 
 ## Fix
 
-Only the retry of a run that has run away now waits, since only that is costly. What is left is therefore a moving row whose long run uses up its budget, behind a row that always fails. Its time stays owed. That remainder has no test.
+A shorter retry waits only if its row has run away, and an earlier row of the pass has run away and gone unpaid, since only that is costly. In that case the tick's [ceiling](sieve-1-short-stop-stalls-a-tick-of-many-rows.md) remembers the length while the row is away, so the row has a short run when it comes back.
 
 ## Test
 
-`a_row_behind_one_that_always_fails_has_its_shorter_run_in_the_same_period`, in `crates/shard/tests/shard/elapsed.rs`, failed without the fix.
+`a_row_behind_one_that_always_fails_has_its_shorter_run_in_the_same_period` and `a_row_that_moves_in_each_period_has_its_tick_behind_rows_that_always_fail`, in `crates/shard/tests/shard/elapsed.rs`. Each failed without its part of the fix.

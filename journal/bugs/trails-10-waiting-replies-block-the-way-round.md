@@ -1,6 +1,6 @@
 # trails-10: Replies that wait for a fix keep other players' messages from going round a stopped home
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,12 +9,16 @@ An independent tester of the newest code (a model) found it on real processes. W
 
 ## Cause
 
-By reading: `bytes_in_shared_room` counts waiting replies, so `has_room_to_park` has none left for a caller who has taken none.
+`bytes_in_shared_room` counts waiting replies, so `has_room_to_park` has none left for a caller who has taken none.
 
-## A fix to try
+## Fix
 
-Leave steps that sleep out of the room for detours.
+Only a message that was parked on its way to another shard takes the room for detours. One that waits for its run takes none, whether it sleeps, rests or waits for a withheld row.
+
+## Cost
+
+A zone may hold up to 16 MiB of detours beside its waiting messages, where they used to share that room.
 
 ## Test
 
-[`trails/10_waiting_replies_block_the_way_round_a_home.py`](../../testing/known-bugs/trails/10_waiting_replies_block_the_way_round_a_home.py) is expected to fail.
+`messages_go_round_a_stopped_home_however_many_replies_wait_in_their_zone`, in `crates/shard/tests/shard/throwing.rs`. It fails without the fix. The finder's script holds.

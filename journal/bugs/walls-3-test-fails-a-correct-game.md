@@ -1,6 +1,6 @@
 # walls-3: `zonedb test` fails a correct game in a zone of about 7,000 rows or more
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -9,12 +9,16 @@ An independent tester of rooms and large zones (a model) found it on real proces
 
 ## Cause
 
-By reading: the run is first made on a half-built index, throws and is given up, but the test's observer has been told by then. A request that waits for a room to be emptied does the same.
+The run is first made on a half-built index, throws and is given up, but the test's observer has been told by then. A request that waits for a room to be emptied does the same.
 
-## A fix to try
+## Fix
 
-Collect a test's exceptions in `Logic::on_fault`, which only runs that count reach.
+`zonedb test` keeps an exception back until the shard has called its run a fault (`crates/testbed/src/observed.rs`), which is also when a cluster's status shows it.
+
+## Cost
+
+None.
 
 ## Test
 
-[`walls/3_test_fails_a_correct_game_in_a_large_zone.py`](../../testing/known-bugs/walls/3_test_fails_a_correct_game_in_a_large_zone.py) is expected to fail.
+`a_run_that_is_made_again_once_its_index_is_whole_fails_no_test`, in `crates/zonedb/tests/cluster/game_tests.rs`, has the finder's case. The finder's script failed before the fix, and holds with it.

@@ -1,6 +1,6 @@
 # walls-6: Many timers that wait stop their whole node for seconds
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,12 +9,16 @@ An independent tester of rooms and large zones (a model) found it on real proces
 
 ## Cause
 
-By reading: `Agenda::end_short_rests`, `wake_all` and `end_all_rests` requeue all sleeping rows in one step. `parked::tend` likewise looks at every waiting reply twice a second.
+`Agenda::end_short_rests`, `wake_all` and `end_all_rests` requeue all sleeping rows in one step. `parked::tend` likewise looks at every waiting reply twice a second.
 
-## A fix to try
+## Fix
 
-Keep all that waits in one set, ordered by what it waits for, and drain one cause's range in slices.
+Waiting steps are [filed by what they wait for](../waiting-in-slices.md). A publish or the end of a short rest releases a whole file, whose steps go back to their chores 1,024 a turn. A review of the parked messages passes over no row whose messages all sleep.
+
+## Cost
+
+After a publish, a million sleeping timers are woken over a thousand turns, by their rows' keys and not by their times.
 
 ## Test
 
-[`walls/6_waiting_timers_stop_a_whole_node.py`](../../testing/known-bugs/walls/6_waiting_timers_stop_a_whole_node.py) is expected to fail.
+`no_turn_does_more_work_among_four_times_as_many_steps_that_throw_rest_or_are_throttled`, in `crates/shard/tests/shard/large_zones.rs`. It fails if a release is not cut into slices. The finder's script holds.

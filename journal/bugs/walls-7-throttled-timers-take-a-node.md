@@ -1,6 +1,6 @@
 # walls-7: A throttled handler with many timers takes its node's whole thread
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,12 +9,16 @@ An independent tester of rooms and large zones (a model) found it on real proces
 
 ## Cause
 
-By reading: each such timer's payer is its own row, and `delays::resume` passes over every payer every 5 ms before it finds that none can go on.
+Each such timer's payer is its own row, and `delays::resume` passes over every payer every 5 ms before it finds that none can go on.
 
-## A fix to try
+## Fix
 
-The set that [walls-6](walls-6-waiting-timers-stop-a-node.md) needs.
+A payer who cannot go on is [filed under the function](../waiting-in-slices.md) that it waits for. A turn asks once for each such function, and looks at no more than 1,024 payers.
+
+## Cost
+
+None was seen. The payers keep their order.
 
 ## Test
 
-[`walls/7_throttled_timers_take_a_whole_node.py`](../../testing/known-bugs/walls/7_throttled_timers_take_a_whole_node.py) is expected to fail.
+`no_turn_does_more_work_among_four_times_as_many_steps_that_throw_rest_or_are_throttled`, in `crates/shard/tests/shard/large_zones.rs`, counts how often a turn asks whether a function may run. It fails if the payers are not filed. The finder's script holds.

@@ -7,7 +7,7 @@ use crate::doubt::Doubt;
 use crate::fencing::{CrashVector, Incarnation};
 use crate::members::Members;
 use crate::replica::{Base, EntryId, GroupId};
-use crate::shard::borders::BorderUpdate;
+use crate::shard::borders::{BorderUpdate, SnapshotPart};
 use crate::shard::mail::{Ack, Envelope};
 use crate::shared::Version;
 use bytes::{Buf, BufMut, Bytes};
@@ -353,6 +353,8 @@ pub enum Item {
     Named(CrashVector),
     /// The sender is about to stop in order. A voter that is down should be demoted first, or its restart would wait for that one.
     Stopping,
+    /// A part of a snapshot that is too large for one `Border`. It takes cluster version 4.
+    BorderPart(BorderUpdate, SnapshotPart),
 }
 
 /// A question about the logical clock, or an answer that repeats its `nonce`.

@@ -79,6 +79,11 @@ impl Meter {
         self.usage.bytes_a_second += cost.bytes as f64 / WINDOW.as_secs_f64();
     }
 
+    /// Whether it has decayed so far that its account may be forgotten.
+    pub fn is_negligible(&self, now: Moment) -> bool {
+        self.usage(now).share() < NEGLIGIBLE_SHARE
+    }
+
     /// The usage as of `now`.
     pub fn usage(&self, now: Moment) -> Usage {
         if now <= self.as_of { self.usage } else { self.usage.decayed(now - self.as_of) }
@@ -139,7 +144,7 @@ impl<K: Copy + Ord + Hash> Ledger<K> {
 
     /// Forgets the accounts that have decayed away. Call it about once a second to bound the ledger's memory.
     pub fn prune(&mut self, now: Moment) {
-        self.meters.retain(|_, meter| meter.usage(now).share() >= NEGLIGIBLE_SHARE);
+        self.meters.retain(|_, meter| !meter.is_negligible(now));
     }
 }
 

@@ -13,7 +13,7 @@ const ROWS_PER_POLL: usize = 1000;
 
 /// A copy that follows the shard transaction by transaction, so it may be between two versions.
 pub struct Extraction {
-    draft: SharedTables,
+    pub draft: SharedTables,
     /// The shard's position that the draft stands for, once `unread` is in it.
     position: Position,
     /// If the draft began empty: the shard's rows that are not in it yet, and their version unless they are between two.

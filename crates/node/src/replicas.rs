@@ -9,6 +9,7 @@ use zonedb_format::command::Command;
 use zonedb_format::replica::{GroupId, Origin};
 use zonedb_format::replication::Item;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
+use zonedb_shard::BorderPost;
 
 /// For the budget to fill, or a congested reader to read.
 const BACKFILL_WAIT: Duration = Duration::from_millis(2);
@@ -246,10 +247,18 @@ impl Replicas {
     pub fn follow_shared_tables(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let shard = node.atlas.map()?.shared_shard()?;
         let has_more = self.get(shard.into()).is_some_and(|replica| replica.extract_shared(node));
+        let has_more = has_more | node.shared.build_indexes(node.config.limits.shard.slice_rows);
         if std::mem::take(&mut node.shared.has_advanced) {
             self.rouse_all(node.now);
         }
         has_more.then_some(node.now)
+    }
+
+    /// Hands an update from the node `sender` to the writer of its zone, if that is here.
+    pub fn on_border_post(&mut self, node: &mut NodeContext, sender: NodeId, post: BorderPost) {
+        if let Some(mut writing) = self.get_mut(post.to.into()).and_then(Replica::writing) {
+            writing.on_border_update(node, sender, post);
+        }
     }
 
     /// Spends this poll's slice on the feeds that are not level. Returns when to go on.

@@ -82,6 +82,19 @@ impl Shared {
         self.wanted = self.wanted.max(version);
     }
 
+    /// Goes on with the indexes that lack rows, also in the drafts that will take the copy's place. Returns whether any is left.
+    pub fn build_indexes(&mut self, count: usize) -> bool {
+        let drafts = self
+            .transfer
+            .iter_mut()
+            .map(|it| &mut it.draft)
+            .chain(self.extraction.iter_mut().map(|it| &mut it.draft));
+        self.copy
+            .iter_mut()
+            .chain(drafts)
+            .fold(false, |has_more, tables| tables.build_indexes(count) | has_more)
+    }
+
     fn watch_delay(&mut self, now: Moment, is_needed: bool) {
         self.behind_since = self.behind_since.or(Some(now)).filter(|_| is_needed && self.is_behind());
         let is_overdue = self.behind_since.is_some_and(|since| now - since >= ZONES_WAIT_FOR);
@@ -102,16 +115,21 @@ impl NodeContext {
             && self.game.as_ref().is_some_and(|it| !it.game.schema.shared_tables().is_empty())
     }
 
-    /// Gives a copy the indexes of the node's game.
+    /// Gives a copy the indexes of the node's game. A large one's are finished by [`Shared::build_indexes`].
     pub fn indexed(&self, mut tables: SharedTables) -> SharedTables {
-        self.game.iter().for_each(|loaded| tables.index_for(&loaded.game.schema));
+        self.game.iter().for_each(|loaded| tables.begin_indexes(&loaded.game.schema));
+        tables.build_indexes(self.config.limits.shard.slice_rows);
         tables
     }
 
     /// The node has loaded another game, which may have other indexes.
     pub fn index_shared_again(&mut self) {
-        self.shared.copy = self.shared.copy.take().map(|copy| self.indexed(copy));
-        self.shared.extraction = None;
+        let old = (self.shared.copy.take(), self.shared.extraction.take());
+        self.shared.copy = old.0.clone().map(|copy| self.indexed(copy));
+        if old.0.as_ref().is_some_and(|copy| copy.row_count() > self.config.limits.shard.slice_rows) {
+            // It may have the last of an index that the game has dropped.
+            self.discard(old);
+        }
     }
 
     /// Makes this the copy, if it is later. Returns whether it was.

@@ -52,6 +52,7 @@ pub use shard::Shard;
 pub use state::image::{Image, Rows};
 pub use state::shared_tables::SharedTables;
 pub use txn::context::Context;
+pub use writer::borders::BorderPost;
 pub use writer::borders::BorderReception;
 pub use writer::payers::Bill;
 pub use writer::slices::Garbage;

@@ -66,6 +66,11 @@ impl Limits {
         self.queue_bytes / RATION_DIVISOR
     }
 
+    /// How many waiting steps, or their rows or payers, a turn looks at. That is usually eight times as many as it can run.
+    pub(crate) fn steps_per_turn(&self) -> usize {
+        self.slice_rows.div_ceil(4)
+    }
+
     /// Sending fails in handlers too once a queue is this long: they are feeding on each other.
     pub(crate) fn runaway_bytes(&self) -> usize {
         self.queue_bytes.max(1 << 20).saturating_mul(RUNAWAY_QUEUE_FACTOR)
@@ -344,6 +349,9 @@ pub const TICK_RETRY: Duration = Duration::from_millis(500);
 
 /// A row that is catching up tries a longer part of its debt at least once in about so many runs. See `timers::debts`.
 pub const TICK_PART_REPEATS_MAX: u32 = 255;
+
+/// A row whose run takes less than this part of the time of another's runaway may try a part that was too long for that one.
+pub const CHEAP_RUN_DIVISOR: u32 = 4;
 
 /// A run is late if it begins this long after it was due, or a whole interval if that is less.
 pub const LATE_AFTER: Duration = Duration::from_secs(1);

@@ -132,9 +132,9 @@ impl Network {
                         true
                     }
                     Item::ReplicaMessage { .. } => loses_replica_messages,
-                    Item::Border(BorderUpdate { from, .. }) | Item::BorderWanted { from, .. } => {
-                        now < lost_until && from == unlucky
-                    }
+                    Item::Border(BorderUpdate { from, .. })
+                    | Item::BorderPart(BorderUpdate { from, .. }, _)
+                    | Item::BorderWanted { from, .. } => now < lost_until && from == unlucky,
                     Item::Redirect { .. }
                     | Item::WriterWanted { .. }
                     | Item::WriterFound { .. }

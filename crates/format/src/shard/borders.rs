@@ -1,14 +1,23 @@
 //! The updates by which a writer tells a neighbouring zone of the rows near their border.
 
 use serde::{Deserialize, Serialize};
+use std::hash::{Hash, Hasher};
 use zonedb_model::{Cells, Place, Point, Position, Rect, RowId, Seq, ShardId, TableId};
 
 /// Names a row as its shard holds it, or as it is in one envelope from that shard.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Slot {
     pub id: RowId,
     /// The destination and the number of the envelope.
     pub transit: Option<(ShardId, Seq)>,
+}
+
+/// With its id first, a resident row's slot would hash as that id does. A walk over the rows would then fill a map of slots
+/// from one end, and split one segment many times over in one turn.
+impl Hash for Slot {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.transit, self.id).hash(hasher);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +52,15 @@ pub struct BorderUpdate {
     pub received: Vec<(ShardId, Seq)>,
 }
 
+/// Which part of a large snapshot an update is. The copies are whole, and at its position, once the last has been taken.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotPart {
+    /// It is drawn at random for each snapshot.
+    pub snapshot: u64,
+    pub index: u32,
+    pub is_last: bool,
+}
+
 impl RowCopy {
     pub fn point(&self) -> Option<Point> {
         if let Place::At(point) = self.cells.place() { Some(point) } else { None }
@@ -58,11 +76,9 @@ impl RowCopy {
 }
 
 impl BorderUpdate {
-    /// About how many bytes of rows it has, if it is a snapshot.
-    pub fn snapshot_bytes(&self) -> Option<usize> {
+    /// About how many bytes of rows it has.
+    pub fn bytes(&self) -> usize {
         let copies = self.rows.iter().filter_map(|(_, copy)| copy.as_ref());
-        self.after
-            .is_none()
-            .then(|| copies.map(|copy| size_of::<Slot>() + copy.cells.view().bytes().len()).sum())
+        copies.map(|copy| size_of::<Slot>() + copy.cells.view().bytes().len()).sum()
     }
 }

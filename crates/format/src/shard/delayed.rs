@@ -4,26 +4,35 @@ use crate::log::RowMessage;
 use crate::shard::parked::weight;
 use crate::shard::payers::Payer;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::fmt;
 use std::sync::Arc;
+use zonedb_model::CowMap;
 
 type RowMessages = VecDeque<Arc<RowMessage>>;
 
 /// The messages that have been set aside.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Delayed {
     /// Each payer's, oldest first, with their bytes. No queue is empty.
-    pub queues: BTreeMap<Payer, (RowMessages, usize)>,
+    #[serde(serialize_with = "CowMap::serialize_sorted")]
+    pub queues: CowMap<Payer, (RowMessages, usize)>,
     pub bytes: usize,
+}
+
+impl fmt::Debug for Delayed {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter
+            .debug_struct("Delayed")
+            .field("queues", &self.queues.sorted())
+            .field("bytes", &self.bytes)
+            .finish()
+    }
 }
 
 impl Delayed {
     pub fn bytes_of(&self, payer: Payer) -> usize {
         self.queues.get(&payer).map_or(0, |(_, bytes)| *bytes)
-    }
-
-    pub fn payers(&self) -> impl Iterator<Item = Payer> {
-        self.queues.keys().copied()
     }
 
     pub fn row_messages(&self) -> impl Iterator<Item = &Arc<RowMessage>> {
@@ -55,8 +64,8 @@ impl Delayed {
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&RowMessage) -> bool) {
-        let all = std::mem::take(self).queues.into_values().flat_map(|(row_messages, _)| row_messages);
-        all.filter(|row_message| keep(row_message))
-            .for_each(|row_message| self.put(row_message, VecDeque::push_back));
+        let all = std::mem::take(self);
+        let kept = all.row_messages().filter(|row_message| keep(row_message));
+        kept.for_each(|row_message| self.put(row_message.clone(), VecDeque::push_back));
     }
 }

@@ -2,16 +2,28 @@
 
 use crate::log::RowMessage;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::fmt;
 use std::sync::Arc;
-use zonedb_model::RowId;
+use zonedb_model::{CowMap, RowId};
 
 /// The parked messages of a shard.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Parked {
     /// By the row that they are for, oldest first. No queue is empty.
-    pub row_messages: BTreeMap<RowId, VecDeque<Arc<RowMessage>>>,
+    #[serde(serialize_with = "CowMap::serialize_sorted")]
+    pub row_messages: CowMap<RowId, VecDeque<Arc<RowMessage>>>,
     pub bytes: usize,
+}
+
+impl fmt::Debug for Parked {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter
+            .debug_struct("Parked")
+            .field("row_messages", &self.row_messages.sorted())
+            .field("bytes", &self.bytes)
+            .finish()
+    }
 }
 
 impl Parked {
@@ -38,9 +50,9 @@ impl Parked {
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&RowMessage) -> bool) {
-        let all = std::mem::take(self).row_messages.into_values().flatten();
-        all.filter(|row_message| keep(row_message))
-            .for_each(|row_message| self.put(row_message, VecDeque::push_back));
+        let all = std::mem::take(self).row_messages;
+        let kept = all.values().flatten().filter(|row_message| keep(row_message));
+        kept.for_each(|row_message| self.put(row_message.clone(), VecDeque::push_back));
     }
 
     /// Takes a message from a row's queue.

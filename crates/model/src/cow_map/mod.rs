@@ -13,6 +13,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::ser::SerializeMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::fmt;
 use std::hash::{BuildHasher, Hash};
@@ -196,6 +197,23 @@ impl<K: Copy + Eq + Hash, V: Clone> CowMap<K, V> {
         count_passed(count);
         let entries = self.small.iter().chain(segment.into_iter().flat_map(Segment::iter));
         entries.filter(move |(key, _)| end - start == width || (start..end).contains(&place_of(key)))
+    }
+
+    /// All the entries in the order of their keys, for a map that is stored or shown in that order.
+    pub fn sorted(&self) -> BTreeMap<&K, &V>
+    where
+        K: Ord,
+    {
+        self.iter().collect()
+    }
+
+    /// Serializes it as `sorted` has it.
+    pub fn serialize_sorted<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error>
+    where
+        K: Ord + Serialize,
+        V: Serialize,
+    {
+        self.sorted().serialize(serializer)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &K> {

@@ -276,8 +276,7 @@ impl Node {
         self.games.follow_loads(&mut self.context, &mut self.replicas);
         if self.cluster.is_directory_silent(&self.context) {
             doubt_map(&mut self.context);
-            // Nothing would say when they are back.
-            self.row_search().set_stopped(Vec::new());
+            self.row_search().take_census();
         }
         // A slow node may hand the directory over before its next report, and must take its weight along.
         if let Some(planner) = self.replicas.get_mut(GroupId::DIRECTORY).and_then(Replica::planner) {

@@ -17,6 +17,7 @@ use zonedb_format::watchers::Watchers;
 use zonedb_format::{Message, Peer};
 use zonedb_model::usage::Cost;
 use zonedb_model::{NodeId, Position, ReplicaId, ShardId, codec, rare};
+use zonedb_shard::BorderPost;
 use zonedb_shard::Envelope;
 
 impl Node {
@@ -60,6 +61,7 @@ impl Node {
                 self.follow_map();
             }
             (Message::Pong { map_version, .. }, Peer::Node(from)) => {
+                self.context.search.census.iter_mut().for_each(|census| census.on_pong(from));
                 self.cluster.ask_for_map(&mut self.context, from, map_version)
             }
             (
@@ -280,14 +282,19 @@ impl Node {
                 }
             }
             Item::Border(update) if exist(update.from, update.to) => {
-                if let Some(mut writing) = self.replicas.get_mut(update.to.into()).and_then(Replica::writing)
-                {
-                    writing.on_border_update(&mut self.context, sender, update);
-                }
+                self.replicas.on_border_post(&mut self.context, sender, BorderPost { update, part: None })
             }
+            Item::BorderPart(update, part) if exist(update.from, update.to) => self.replicas.on_border_post(
+                &mut self.context,
+                sender,
+                BorderPost { update, part: Some(part) },
+            ),
             Item::BorderWanted { from, to, is_for_silence } if exist(from, to) => {
-                if let Some(mut writing) = self.replicas.get_mut(to.into()).and_then(Replica::writing) {
-                    writing.on_border_wanted(&mut self.context, sender, from, is_for_silence);
+                let writing = self.replicas.get_mut(to.into()).and_then(Replica::writing);
+                if writing.is_some_and(|mut it| {
+                    it.on_border_wanted(&mut self.context, sender, from, is_for_silence)
+                }) {
+                    self.replicas.touch(to.into());
                 }
             }
             Item::Redirect { from, to, writer } if exist(from, to) => {

@@ -20,8 +20,25 @@ impl Node {
 }
 
 impl RowSearch<'_> {
-    /// Tells every writer here which shards to send no messages through.
+    /// Takes the directory's word on which shards have stopped.
     pub(super) fn set_stopped(&mut self, stopped: Vec<ShardId>) {
+        self.context.search.census = None;
+        self.tell_writers(stopped);
+    }
+
+    /// At every tick while the directory is silent: finds out without it which shards have stopped, or are back.
+    pub(super) fn take_census(&mut self) {
+        let (now, me) = (self.context.now, self.context.me());
+        let Some(map) = self.context.atlas.map() else { return };
+        let census = self.context.search.census.get_or_insert_default();
+        let Some(others) = census.take_round(now, map, me) else { return };
+        let stopped = census.stopped(map);
+        others.into_iter().for_each(|node| self.context.send(Peer::Node(node), Message::Ping(None)));
+        stopped.into_iter().for_each(|stopped| self.tell_writers(stopped));
+    }
+
+    /// Tells every writer here which shards to send no messages through.
+    fn tell_writers(&mut self, stopped: Vec<ShardId>) {
         if *self.context.search.stopped != stopped {
             self.context.search.stopped = stopped.into();
             for mut writing in self.replicas.iter_mut().filter_map(Replica::writing) {

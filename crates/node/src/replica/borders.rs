@@ -12,7 +12,7 @@ use crate::context::NodeContext;
 use std::time::Duration;
 use zonedb_format::replication::Item;
 use zonedb_model::{FastMap, Moment, NodeId, ShardId, rare};
-use zonedb_shard::{BorderReception, BorderUpdate};
+use zonedb_shard::{BorderPost, BorderReception};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(250);
 /// A neighbour that has been silent for this long is looked for at each heartbeat.
@@ -22,12 +22,16 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 /// One neighbour is sent snapshots at no more than this rate, and no more often than `SNAPSHOT_GAP`.
 const SNAPSHOT_BYTES_A_SECOND: f64 = 4e6;
 const SNAPSHOT_GAP: Duration = Duration::from_millis(100);
+/// The parts of a large snapshot follow each other at least this often.
+const PART_EVERY: Duration = Duration::from_millis(5);
 
 /// What a writer knows of the writers of adjacent zones. It stays empty unless the game sees over borders.
 #[derive(Default)]
 pub struct Neighbours {
     links: FastMap<ShardId, Link>,
     heartbeat_at: Moment,
+    /// When to send more of the snapshots that are being sent in parts.
+    part_at: Option<Moment>,
 }
 
 #[derive(Default)]
@@ -43,6 +47,13 @@ struct Link {
 impl Writing<'_> {
     /// Sends heartbeats, and looks for silent neighbours. Returns when to do so again.
     pub(super) fn tend_borders(&mut self, node: &mut NodeContext) -> Option<Moment> {
+        if self.writer.neighbours.part_at.take_if(|at| *at <= node.now).is_some() {
+            self.send_border_updates(node, false);
+        }
+        self.beat(node).into_iter().chain(self.writer.neighbours.part_at).min()
+    }
+
+    fn beat(&mut self, node: &mut NodeContext) -> Option<Moment> {
         let (neighbours, shard) = (&mut self.writer.neighbours, &mut *self.shard);
         if !shard.sees_over_borders() {
             return None;
@@ -76,20 +87,30 @@ impl Writing<'_> {
 
     /// Sends the neighbours what has committed since their last updates.
     pub(super) fn send_border_updates(&mut self, node: &mut NodeContext, even_if_empty: bool) {
-        for update in self.shard.take_border_updates(even_if_empty) {
+        for BorderPost { update, part } in self.shard.take_border_updates(even_if_empty) {
             let link = self.writer.neighbours.links.entry(update.to).or_default();
-            if let Some(bytes) = update.snapshot_bytes() {
-                let transfer = Duration::from_secs_f64(bytes as f64 / SNAPSHOT_BYTES_A_SECOND);
-                link.snapshot_at = node.now + transfer.max(SNAPSHOT_GAP);
+            if update.after.is_none() {
+                let transfer = Duration::from_secs_f64(update.bytes() as f64 / SNAPSHOT_BYTES_A_SECOND);
+                let start = if part.is_some() { link.snapshot_at.max(node.now) } else { node.now };
+                link.snapshot_at = (start + transfer).max(node.now + SNAPSHOT_GAP);
             }
             if let Some(to) = link.node {
-                node.post(to, Item::Border(update));
+                node.post(
+                    to,
+                    match part {
+                        Some(part) => Item::BorderPart(update, part),
+                        None => Item::Border(update),
+                    },
+                );
+            }
+            if part.is_some_and(|part| !part.is_last) {
+                self.writer.neighbours.part_at = Some(node.now + PART_EVERY);
             }
         }
     }
 
     /// The writer of the zone `from`, which is on the node `sender`, has sent an update.
-    pub fn on_border_update(&mut self, node: &mut NodeContext, sender: NodeId, update: BorderUpdate) {
+    pub fn on_border_update(&mut self, node: &mut NodeContext, sender: NodeId, update: BorderPost) {
         let (from, to) = (update.from, update.to);
         match self.shard.receive_border_update(update) {
             BorderReception::Taken => {
@@ -99,30 +120,31 @@ impl Writing<'_> {
             BorderReception::Gap => {
                 node.post(sender, Item::BorderWanted { from: to, to: from, is_for_silence: false })
             }
-            BorderReception::Ignored => {}
+            BorderReception::Gathered | BorderReception::Ignored => {}
         }
     }
 
-    /// The writer of the zone `from`, which is on the node `sender`, asks for a snapshot.
+    /// The writer of the zone `from`, which is on the node `sender`, asks for a snapshot. Returns whether that has parts left.
     pub fn on_border_wanted(
         &mut self,
         node: &mut NodeContext,
         sender: NodeId,
         from: ShardId,
         is_for_silence: bool,
-    ) {
+    ) -> bool {
         if is_stalled(self.consensus, node.now) {
-            return;
+            return false;
         }
         let (shard, link) = (&mut *self.shard, self.writer.neighbours.links.entry(from).or_default());
         if link.node.replace(sender) != Some(sender) {
             // A new writer sends nothing until it is asked.
             node.post(sender, Item::BorderWanted { from: shard.id(), to: from, is_for_silence: false });
         } else if node.now < link.snapshot_at || is_for_silence && shard.is_updating_neighbour(from) {
-            return;
+            return false;
         }
         link.snapshot_at = node.now + SNAPSHOT_GAP;
         shard.send_border_snapshot(from);
         self.send_border_updates(node, false);
+        self.writer.neighbours.part_at.is_some()
     }
 }

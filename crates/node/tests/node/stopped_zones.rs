@@ -198,6 +198,19 @@ fn messages_go_round_a_stopped_home_while_the_directory_is_stopped_too() {
     assert_eq!(story.greetings(), 2);
 }
 
+/// Bug trails-13. The sender's node shares no group with the home's, and has had no envelope for it.
+#[test]
+fn the_first_message_goes_round_a_home_that_has_stopped_with_the_directory_or_before_it() {
+    for head_start in [0, 6000] {
+        let mut story = Story::new("");
+        story.stop_the_doomed_zone();
+        story.rig.run(ms(head_start));
+        story.stop(|map| &map.directory);
+        story.rig.run(ms(5000 - head_start / 3));
+        assert_eq!(story.write_to_bob(), 1, "{head_start}");
+    }
+}
+
 /// The bug calls-420 is open.
 #[test]
 #[should_panic(expected = "the message waits for the home")]

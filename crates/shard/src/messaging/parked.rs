@@ -22,9 +22,11 @@ use crate::txn::turns::Turn;
 use crate::writer::Writer;
 use crate::writer::detours::rows_to;
 use crate::writer::waits::Step;
+use std::collections::VecDeque;
+use std::sync::Arc;
 use zonedb_format::log::{Cause, Fate, RowMessage};
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::ShardId;
+use zonedb_model::{RowId, ShardId, Timestamp};
 
 /// Sends one of a row's parked messages to the shard in which the row was found, or else the usual way.
 fn unpark(
@@ -59,36 +61,80 @@ fn next_hop(state: &State, row_message: &RowMessage) -> Option<ShardId> {
     state.route(row_message.addressee()).or((!rows_to(row_message).is_empty()).then_some(state.id))
 }
 
+/// Looks for a way for the messages of the next few watched rows.
+fn review(state: &State, writer: &mut Writer, from: RowId, wall: Timestamp) {
+    let (detours, count) = (&mut writer.detours, writer.limits.steps_per_turn());
+    let mut rows = Vec::from_iter(detours.watched.range(from..).take(count + 1).copied());
+    detours.review_from = if rows.len() > count { rows.pop() } else { None };
+    let is_scarce = detours.rows_on_their_way() > PARKED_ROWS / 2;
+    for row in rows {
+        let searches = detours.searches.remove(&row).unwrap_or(0) + 1;
+        let is_resting = detours.resting.get(&row).is_some_and(|rest| rest.contains(&wall));
+        if !is_resting {
+            detours.resting.remove(&row);
+        }
+        let mut is_watched = true;
+        match (state.system_state.parked.row_messages.get(&row), state.route(row)) {
+            (None, _) => {
+                detours.turns.remove(&row);
+                is_watched = is_resting;
+            }
+            (Some(queue), _) if queue.iter().all(|it| is_behind_rows(state, detours, it)) => {}
+            (Some(queue), None) if writer.waits.messages_asleep(row) == queue.len() => {
+                is_watched = is_resting
+            }
+            (Some(queue), Some(via)) if detours.is_stopped(via) => {
+                if searches > SEARCHES_IN_VAIN && state.queued_bytes(via) < writer.limits.runaway_bytes() / 4
+                {
+                    detours.ready.entry(row).or_default();
+                } else {
+                    detours.want(&queue[0]);
+                }
+                detours.searches.extend(is_scarce.then_some((row, searches)));
+            }
+            _ if detours.has_way(state, row) => _ = detours.ready.entry(row).or_default(),
+            _ => {}
+        }
+        if !is_watched {
+            detours.watched.remove(&row);
+        }
+    }
+}
+
+/// The place of the first of a row's messages that is not asleep, or the queue's length. The oldest are woken first and the
+/// newest are at the back, so a search from both ends passes over few of the others.
+fn first_awake(writer: &Writer, row: RowId, queue: &VecDeque<Arc<RowMessage>>) -> usize {
+    let is_awake = |index: usize| !writer.waits.is_asleep(&Step::of(&queue[index]));
+    let (mut unseen, mut left) =
+        (0..queue.len(), queue.len().saturating_sub(writer.waits.messages_asleep(row)));
+    let mut first = queue.len();
+    while left > 0
+        && let Some(front) = unseen.next()
+    {
+        if is_awake(front) {
+            return front;
+        }
+        if let Some(back) = unseen.next_back().filter(|back| is_awake(*back)) {
+            (first, left) = (back, left - 1);
+        }
+    }
+    first
+}
+
 /// Sends on a bounded number of the parked messages that have a way, and asks again for the rows of the rest.
 pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
-    let (wall, detours, queue_room) = (context.wall, &mut writer.detours, writer.limits.runaway_bytes() / 4);
-    if !(detours.last_review..detours.last_review + PARKED_REVIEW_EVERY).contains(&wall) {
-        detours.last_review = wall;
+    let (wall, detours) = (context.wall, &mut writer.detours);
+    let is_due = !(detours.last_review..detours.last_review + PARKED_REVIEW_EVERY).contains(&wall);
+    let begins = is_due && detours.review_from.is_none();
+    if begins {
+        (detours.last_review, detours.review_from) = (wall, Some(RowId::default()));
         detours.wanted.clear();
         detours.wanted_first.clear();
-        detours.resting.retain(|_, rest| rest.contains(&wall));
-        let (parked, searches) = (&state.system_state.parked, std::mem::take(&mut detours.searches));
-        detours.turns.retain(|row, _| parked.row_messages.contains_key(row));
-        let is_scarce = detours.rows_in_shared_room(parked) > PARKED_ROWS / 2;
-        for (&row, row_messages) in &parked.row_messages {
-            if row_messages.iter().all(|row_message| is_behind_rows(state, detours, row_message)) {
-                continue;
-            }
-            match state.route(row) {
-                None if writer.waits.messages_asleep(row) == row_messages.len() => {}
-                Some(via) if detours.is_stopped(via) => {
-                    let count = searches.get(&row).map_or(1, |count| count + 1);
-                    if count > SEARCHES_IN_VAIN && state.queued_bytes(via) < queue_room {
-                        detours.ready.entry(row).or_default();
-                    } else {
-                        detours.want(&row_messages[0]);
-                    }
-                    detours.searches.extend(is_scarce.then_some((row, count)));
-                }
-                _ if detours.has_way(state, row) => _ = detours.ready.entry(row).or_default(),
-                _ => {}
-            }
-        }
+    }
+    if let Some(from) = detours.review_from {
+        review(state, writer, from, wall);
+    }
+    if begins {
         release_detained(state, writer, wall);
     }
     for _ in 0..CHORES_PER_TICK {
@@ -97,6 +143,7 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
             unreachable!("a ready row has messages")
         };
         let is_here = state.route(row).is_none();
+        let start = if is_here { first_awake(writer, row, queue) } else { 0 };
         let is_asleep = |it: &RowMessage| {
             is_here
                 && (writer.waits.is_asleep(&Step::of(it))
@@ -104,7 +151,7 @@ pub fn tend(state: &mut State, writer: &mut Writer, context: &mut Context) {
         };
         let Some(index) = writer
             .detours
-            .next_of(row, queue, |it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
+            .next_of(row, (queue, start), |it| !is_behind_rows(state, &writer.detours, it) && !is_asleep(it))
         else {
             writer.detours.ready.remove(&row);
             continue;

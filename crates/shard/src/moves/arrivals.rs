@@ -113,6 +113,7 @@ pub fn arrive(tx: &mut Transaction, source: ShardId, rows: &[(Cells, RowMetadata
 pub fn take_notice(tx: &mut Transaction, row: RowId, holder: ShardId, hops: u64) {
     if tx.state.system_state.pointers.get(&row).is_some_and(|pointer| pointer.hops < hops) {
         tx.note(SystemChange::Pointer(row, Some(Pointer { to: holder, seq: None, hops, since: tx.wall })));
+        tx.writer.detours.on_rerouted(tx.state, row);
     } else {
         rare!("shard: notice overtaken by later news");
     }

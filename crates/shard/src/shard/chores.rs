@@ -103,14 +103,13 @@ pub fn tick(
 
 /// Hands the steps whose rests are over back to their chores.
 fn end_rests(state: &State, writer: &mut Writer, wall: Timestamp) {
+    writer.wake_released(state);
     match writer.waits.wake_next(wall) {
         Some(Step::Disconnect(row)) => writer.lease_watch.check_soon(row),
         Some(Step::Evict(row)) => writer.rooms.iter_mut().for_each(|rooms| rooms.try_again(row)),
         Some(Step::Timer(row, handler)) => writer.agenda.wake(state, row, &handler),
-        Some(Step::Message(row, _)) if writer.detours.has_way(state, row) => {
-            writer.detours.ready.entry(row).or_default();
-        }
-        _ => {}
+        Some(Step::Message(row, _)) => writer.detours.on_woken(state, row),
+        None => {}
     }
     if writer.stays.take_end(wall) {
         writer.end_short_rests(state);

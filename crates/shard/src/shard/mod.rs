@@ -25,7 +25,7 @@ use crate::txn::versions::needs_game;
 use crate::writer::Writer;
 use crate::writer::age::AgeCounter;
 use crate::writer::agenda::Agenda;
-use crate::writer::borders::BorderReception;
+use crate::writer::borders::{BorderPost, BorderReception};
 use crate::writer::dead_letters::DeadLetterCounts;
 use crate::writer::detours::Detours;
 use crate::writer::index::Indexes;
@@ -39,8 +39,8 @@ use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
 use crate::writer::waits::Waits;
 use bytes::Bytes;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_format::FeedFilter;
@@ -48,7 +48,6 @@ use zonedb_format::feed::Outline;
 use zonedb_format::log::{Batch, LoneUpdate};
 use zonedb_format::registry::Fingerprint;
 use zonedb_format::request::{Answer, Call, Decline, Presence, Request};
-use zonedb_format::shard::borders::BorderUpdate;
 use zonedb_format::shard::calls::Calls;
 use zonedb_format::shard::mail::{Ack, Envelope};
 use zonedb_format::shard::payers::QuotaViolation;
@@ -321,13 +320,14 @@ impl Shard {
             is_paused: false,
             followed_game: 0,
             edition: Edition::LATEST,
+            cluster_version: ClusterVersion::OLDEST,
             tick_health: TickHealth::default(),
             last_turns: Default::default(),
             borders: None,
             unmigrated: None,
             rooms: None,
             lease_watch: LeaseWatch::new(&self.state),
-            detours: Detours::of(&self.state),
+            detours: Detours::of(&self.state, limits.slice_rows),
             table_changes: TableChanges::of(&self.state),
             senders_shared_version: Version::default(),
             has_been_unserved: false,
@@ -339,7 +339,7 @@ impl Shard {
             dead_letters: DeadLetterCounts::of(&self.state),
             ended_exchanges: Vec::new(),
             payers: Payers::default(),
-            lines_aside: Lines::of(&self.state),
+            lines_aside: Lines::of(&self.state, limits.slice_rows),
             random: SmallRng::seed_from_u64(seed),
             lines: Vec::new(),
             details_logged: (0, 0),
@@ -350,13 +350,13 @@ impl Shard {
     /// Undoes everything after `committed()`, and becomes a follower. What does commit later goes to `apply`.
     pub fn step_down(&mut self) {
         let Some(mut writer) = self.writer.take() else { return };
-        self.ticks = Ticks::default();
+        let ticks = std::mem::take(&mut self.ticks);
         if self.state.position > writer.tail.committed() {
             rare!("shard: uncommitted tail undone");
         }
         writer.tail.rewind_with(&mut self.state, self.owners.insert(std::mem::take(&mut writer.owners)));
         if self.state.is_large(&writer.limits) {
-            self.garbage.push(writer);
+            self.garbage.push(Box::new((writer, ticks)));
         }
     }
 
@@ -420,7 +420,9 @@ impl Shard {
     /// Writer: says which releases may write this shard later. Until it is told, a writer allows for the oldest.
     #[inline]
     pub fn set_cluster_version(&mut self, version: ClusterVersion) {
-        self.writing().1.dead_letters.are_unawaited_apart = version >= ClusterVersion::FOURTH;
+        let writer = self.writing().1;
+        writer.cluster_version = version;
+        writer.dead_letters.are_unawaited_apart = version >= ClusterVersion::FOURTH;
     }
 
     pub fn request(&mut self, context: &mut Context, request: &Request) -> Held {
@@ -676,7 +678,10 @@ impl Shard {
     /// Writer: makes the next update for this neighbour a snapshot. A neighbour gets no updates before its first.
     pub fn send_border_snapshot(&mut self, to: ShardId) {
         let (state, writer) = self.writing();
-        writer.borders.iter_mut().for_each(|borders| borders.send_snapshot(to, state));
+        let Some(borders) = &mut writer.borders else { return };
+        let is_in_parts = borders.rows_shown() > writer.limits.slice_rows
+            && writer.cluster_version >= ClusterVersion::FOURTH;
+        borders.send_snapshot(to, state, is_in_parts.then(|| writer.random.random()));
     }
 
     /// Writer: whether a neighbour is being sent updates, so that it will notice any gap itself.
@@ -686,16 +691,18 @@ impl Shard {
 
     /// Writer: what has committed near its borders since the last updates. Heartbeats are taken `even_if_empty`.
     #[inline]
-    pub fn take_border_updates(&mut self, even_if_empty: bool) -> Vec<BorderUpdate> {
+    pub fn take_border_updates(&mut self, even_if_empty: bool) -> Vec<BorderPost> {
         let (state, writer) = self.writing();
         let Some(borders) = &mut writer.borders else { return Vec::new() };
-        borders.take_updates(state, writer.tail.committed(), even_if_empty)
+        borders.take_updates(state, writer.tail.committed(), even_if_empty, writer.limits.slice_rows)
     }
 
     /// Writer: brings its copies of a neighbour's rows up to date.
-    pub fn receive_border_update(&mut self, update: BorderUpdate) -> BorderReception {
-        let Writer { borders, followed_game, .. } = self.writing().1;
-        borders.as_mut().map_or(BorderReception::Ignored, |borders| borders.receive(update, *followed_game))
+    pub fn receive_border_update(&mut self, update: BorderPost) -> BorderReception {
+        let Writer { borders, followed_game, indexes, .. } = self.writing().1;
+        borders.as_mut().map_or(BorderReception::Ignored, |borders| {
+            borders.receive(update, *followed_game, indexes.garbage.get_mut())
+        })
     }
 
     /// Writer: hides its copies of a neighbour's rows, which have grown too old, until an update comes.

@@ -4,6 +4,7 @@
 //! |---|---|---|
 //! | The survey of the rows | A new writer or game, if a table has been revised, is visible across borders or is in rooms | Every input that runs the game or brings rows |
 //! | The listing of the timers | A new writer | The same |
+//! | The counting of the messages that are parked or set aside | A new writer | The same |
 //! | The sweep of turns in removed ticks | A new writer, or a new game | The same |
 //! | The building of an index | The first search that needs it | The runs that need it |
 //!
@@ -22,7 +23,11 @@ impl Writer {
     /// Whether it has yet to learn enough of its shard to change any row or timer.
     #[inline]
     pub(super) fn is_preparing(&self) -> bool {
-        self.survey.is_some() || self.agenda.is_listing() || !self.last_turns.unswept.is_over()
+        self.survey.is_some()
+            || self.agenda.is_listing()
+            || !self.last_turns.unswept.is_over()
+            || !self.detours.uncounted.is_over()
+            || !self.lines_aside.uncounted.is_over()
     }
 }
 
@@ -68,6 +73,10 @@ impl Shard {
             self.list_timers(wall, count);
         } else if !writer.last_turns.unswept.is_over() {
             writer.sweep_own_turns(state, count);
+        } else if !writer.detours.uncounted.is_over() {
+            writer.detours.list(state, count.div_ceil(4));
+        } else if !writer.lines_aside.uncounted.is_over() {
+            writer.lines_aside.list(state, count.div_ceil(4));
         } else if writer.indexes.build(state, count) {
             writer.end_short_rests(state);
         }

@@ -160,7 +160,8 @@ impl State {
 
     /// Whether it has more rows than a writer walks over at once.
     pub fn is_large(&self, limits: &Limits) -> bool {
-        self.rows.len() > limits.slice_rows
+        let (parked, delayed) = (&self.system_state.parked, &self.system_state.delayed);
+        self.rows.len().max(parked.row_messages.len()).max(delayed.queues.len()) > limits.slice_rows
     }
 
     pub fn timers_of(&self, row: RowId) -> &[Timer] {

@@ -2,6 +2,8 @@
 //!
 //! Its maps are persistent, so a clone costs nothing. A node builds the next version in a clone, a page at a time,
 //! while its zones go on reading the last.
+//!
+//! A new index is built a slice at a time, and changes keep it up from the start. The runs that need it wait until it is whole.
 
 use crate::state::sort_key::{SortKey, rows_in_order};
 use imbl::{OrdMap, OrdSet};
@@ -30,6 +32,8 @@ pub struct SharedTables {
     /// Those of the tables with indexes that have had revisions, and their rows that are behind, by their marks.
     evolutions: Arc<[Evolution]>,
     behind: OrdSet<(TableId, usize, RowId)>,
+    /// The tables whose rows have yet to be looked at for that, each from this row on.
+    unlisted: Vec<(TableId, RowId)>,
 }
 
 #[derive(Clone)]
@@ -37,6 +41,8 @@ struct Index {
     table: TableId,
     field: Field,
     entries: OrdSet<(SortKey, RowId)>,
+    /// It may lack the rows from this one on.
+    unbuilt: Option<RowId>,
 }
 
 impl SharedTables {
@@ -48,6 +54,11 @@ impl SharedTables {
     /// The version that was last given to `complete`.
     pub fn version(&self) -> Version {
         self.version
+    }
+
+    /// How many rows it has, with the deleted ones that it remembers.
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
     }
 
     /// A row's cells.
@@ -87,15 +98,20 @@ impl SharedTables {
             .map(|(.., id)| *id)
     }
 
-    /// Makes its indexes those that the game declares. It costs little unless one is new.
+    /// Makes its indexes those that the game declares, and builds them.
     pub fn index_for(&mut self, schema: &Schema) {
+        self.begin_indexes(schema);
+        while self.build_indexes(usize::MAX) {}
+    }
+
+    /// The same, but leaves the new ones to `build_indexes`.
+    pub fn begin_indexes(&mut self, schema: &Schema) {
         let is_indexed =
             |id| schema.is_shared(id) && schema.table(id).is_some_and(|it| !it.indexes.is_empty());
         let revised = || schema.evolutions().filter(|it| it.changes_rows() && is_indexed(it.table));
         if !revised().eq(&*self.evolutions) {
-            let rows = revised().flat_map(|it| self.all(it.table).map(move |row| (it, row)));
-            self.behind =
-                rows.filter_map(|(evolution, (id, cells))| behind_entry(evolution, id, cells)).collect();
+            self.behind = OrdSet::new();
+            self.unlisted = revised().map(|it| (it.table, RowId::default())).collect();
             self.evolutions = revised().cloned().collect();
         }
         let mut before = std::mem::take(&mut self.indexes);
@@ -103,14 +119,52 @@ impl SharedTables {
             for field in declared.indexes.iter().filter_map(|column| declared.column(*column)) {
                 let table = declared.id;
                 let kept = before.iter().position(|index| index.table == table && index.field == *field);
-                let build = || {
-                    let entries = self.all(table).map(|(id, cells)| (SortKey::of(&field.read(cells)), id));
-                    Index { table, field: field.clone(), entries: entries.collect() }
+                let new = || Index {
+                    table,
+                    field: field.clone(),
+                    entries: OrdSet::new(),
+                    unbuilt: Some(RowId::default()),
                 };
-                let index = kept.map_or_else(build, |index| before.swap_remove(index));
+                let index = kept.map_or_else(new, |index| before.swap_remove(index));
                 self.indexes.push(index);
             }
         }
+    }
+
+    /// Whether a search by one of this table's indexes could miss rows.
+    pub(crate) fn is_indexing(&self, table: TableId, field: &Field) -> bool {
+        self.is_listing(table)
+            || self.indexes.iter().any(|it| it.table == table && it.field == *field && it.unbuilt.is_some())
+    }
+
+    /// Whether `behind` could miss rows.
+    pub(crate) fn is_listing(&self, table: TableId) -> bool {
+        self.unlisted.iter().any(|(unlisted, _)| *unlisted == table)
+    }
+
+    /// Adds about `count` rows to the indexes that lack some. Returns whether any still does.
+    pub fn build_indexes(&mut self, mut count: usize) -> bool {
+        let Self { rows, indexes, evolutions, behind, unlisted, .. } = self;
+        // Shows the next rows of a table, and returns the one with which to go on.
+        let mut visit = |table, from, see: &mut dyn FnMut(RowId, &Cells)| {
+            let mut entries = rows.range((table, from)..=(table, RowId::LAST));
+            for ((_, id), (_, cells)) in entries.by_ref().take(count) {
+                cells.iter().for_each(|cells| see(*id, cells));
+                count -= 1;
+            }
+            entries.next().map(|((_, id), _)| *id)
+        };
+        unlisted.retain_mut(|(table, from)| {
+            let evolution = evolutions.iter().find(|it| it.table == *table).expect("it is listed for one");
+            let next =
+                visit(*table, *from, &mut |id, cells| behind.extend(behind_entry(evolution, id, cells)));
+            next.map(|next| *from = next).is_some()
+        });
+        for Index { table, field, entries, unbuilt } in indexes.iter_mut() {
+            let mut add = |id, cells: &Cells| _ = entries.insert((SortKey::of(&field.read(cells)), id));
+            *unbuilt = unbuilt.and_then(|from| visit(*table, from, &mut add));
+        }
+        !unlisted.is_empty() || indexes.iter().any(|index| index.unbuilt.is_some())
     }
 
     /// Sets or deletes a row, which last changed at `position`. Nobody may read the copy until it is `complete`.

@@ -3,6 +3,7 @@
 //! The first of them would always use up what the tick has paid off. So a pass that could afford one of them also tries
 //! one that it cannot afford, and they take turns at that.
 
+use crate::writer::slices::go_round;
 use std::collections::BTreeSet;
 use zonedb_model::RowId;
 use zonedb_model::logic::Suspended;
@@ -11,6 +12,8 @@ use zonedb_model::logic::Suspended;
 pub struct Runaways {
     /// Each is here until a run on it has kept within its budget.
     rows: BTreeSet<RowId>,
+    /// The next of them to be forgotten if it has left.
+    unchecked: RowId,
     /// The last that ran away in an extra try. The next such try goes to a later row.
     last_extra: Option<RowId>,
     /// Whether this pass has an extra try left. A row that has recovered does not use it up.
@@ -20,8 +23,10 @@ pub struct Runaways {
 }
 
 impl Runaways {
-    pub fn begin_pass(&mut self, is_here: impl Fn(&RowId) -> bool) {
-        self.rows.retain(is_here);
+    /// It looks at `count` of its rows, and forgets those that have left.
+    pub fn begin_pass(&mut self, count: usize, is_here: impl Fn(&RowId) -> bool) {
+        let rows = go_round(&mut self.unchecked, count, |from| self.rows.range(from..).copied());
+        rows.iter().filter(|row| !is_here(row)).for_each(|row| _ = self.rows.remove(row));
         if std::mem::take(&mut self.has_extra) {
             self.last_extra = None;
         }

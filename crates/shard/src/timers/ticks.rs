@@ -96,6 +96,8 @@ struct Pass {
     done: Option<RowId>,
     /// The last row on which it has failed. Operators hear of that once, however many parts are tried.
     failed: Option<RowId>,
+    /// Whether it has left a row unpaid on which the tick runs away.
+    has_unpaid_runaway: bool,
     /// The time since the period of the last row's previous turn, and the same as the function's argument.
     elapsed: (Duration, Cells),
     /// When it last made progress.
@@ -139,11 +141,9 @@ impl Ticks {
             let identity = schema.identity_of(declared);
             let kept =
                 before.iter().position(|it| it.identity == identity).map(|index| before.swap_remove(index));
-            let kept = kept.map(|tick| Tick {
-                runaways: Runaways::default(),
-                debts: Debts::default(),
-                must_repeat: tick.has_failed,
-                ..tick
+            let kept = kept.map(|mut tick| {
+                writer.discard(state, (std::mem::take(&mut tick.runaways), std::mem::take(&mut tick.debts)));
+                Tick { must_repeat: tick.has_failed, ..tick }
             });
             self.ticks.push(kept.unwrap_or(Tick {
                 declared: declared.clone(),
@@ -161,6 +161,7 @@ impl Ticks {
                 probes: Vec::new(),
             }));
         }
+        writer.discard(state, before);
     }
 
     /// Limits what each tick adds to the log, or lifts the limit.
@@ -271,8 +272,8 @@ impl Tick {
         self.probes.retain(|row| Some(*row) <= done);
         self.has_failed = !self.probes.is_empty();
         let is_here = |row: &RowId| row.is_zone() || state.rows.contains_key(row);
-        self.runaways.begin_pass(is_here);
-        self.debts.retain(is_here);
+        self.runaways.begin_pass(writer.limits.slice_rows, is_here);
+        self.debts.begin_pass(writer.limits.slice_rows, is_here);
         let turns = vec![(RowId::default(), period)];
         self.pass = Pass { turns, previous, done, advanced: wall, ..Pass::default() };
         match self.table {
@@ -435,9 +436,9 @@ impl Tick {
             writer.set_own_turn(state, row, tick, Some(last));
             return self.come_by(writer, row, wall);
         }
-        let pays = self.debts.to_pay(row, self.owed(last));
+        let pays = self.debts.to_pay(row, self.owed(last), self.interval.duration());
         if self.runaways.leaves_out(row, suspended) {
-            self.has_failed = true;
+            (self.has_failed, self.pass.has_unpaid_runaway) = (true, true);
             return self.end_turn(state, writer, (row, pays.start), wall);
         }
         let before = writer.tail.bytes();
@@ -565,6 +566,7 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
     let scene = Scene { row, ..Scene::default() };
     let run = tx.run(context, Entry::Tick(&tick.declared.name), &tick.pass.elapsed.1, scene);
     let has_run_away = matches!(&run, Err(Failure::Rejected(error)) if error.has_run_away());
+    let took = context.logic.last_run_time();
     tick.runaways.on_ran(row, has_run_away);
     let has_failed = matches!(&run, Err(Failure::Rejected(error)) if error.kind != RunErrorKind::Rejected);
     let result = match Failure::split(run) {
@@ -581,13 +583,16 @@ fn run_tick(mut tx: Transaction, context: &mut Context, tick: &mut Tick, row: Ro
     let ended =
         if is_reported { None } else { tx.writer.tick_health.on_ended(name, result, interval, tx.wall) };
     if !has_failed {
-        tick.debts.on_paid(row, elapsed, tick.period == Some(pays.end));
-    } else if tick.debts.on_failed(row, elapsed, interval) && !(tick.has_failed && has_run_away) {
-        // Once a row has gone unpaid in this pass, a bug is the likelier cause, and a runaway is too costly to repeat at once.
+        tick.debts.on_paid(row, elapsed, took, tick.period == Some(pays.end));
+    } else if tick.debts.on_failed(row, elapsed, interval, has_run_away.then_some(took))
+        && !(tick.pass.has_unpaid_runaway && has_run_away)
+    {
+        // Once a runaway has gone unpaid in this pass, a bug is the likelier cause, and a runaway is too costly to repeat at once.
         rare!("shard: a tick's run is made again for a part of its time");
         return tick.pass.rows.push(row);
     }
     tick.has_failed |= has_failed;
+    tick.pass.has_unpaid_runaway |= has_run_away;
     // Unless the time from which a row is owed is logged, the next writer takes its run for the first one.
     let begins_to_owe = has_failed && tx.writer.last_turn(tx.state, row, &tick.identity) == NO_TURN;
     tx.writer

@@ -588,6 +588,10 @@ impl Host for Draft<'_> {
         };
         Ok(self.with_migrated(paging, test, |paging| {
             if let Some(copy) = self.copy_of(table) {
+                if copy.is_indexing(table, field) {
+                    self.writer.indexes.count_miss();
+                    return Vec::new();
+                }
                 return copy.between(table, field, range.clone(), paging);
             }
             self.rows_in_range(table, field, &range, paging)

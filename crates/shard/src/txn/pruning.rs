@@ -44,6 +44,7 @@ impl Transaction<'_> {
             self.writer.payers.prune(wall);
         }
         self.writer.pruning.last = wall;
+        self.writer.payers.prune_ledger(&mut self.writer.pruning.payers, count, wall);
         self.prune_pointers(count);
         self.prune_calls(count);
         self.prune_archives(count);

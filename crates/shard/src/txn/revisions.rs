@@ -31,6 +31,10 @@ impl Draft<'_> {
     ) -> Result<Vec<RowId>, String> {
         let Some(backlog) = self.backlog(table).filter(|_| revisions > 0) else { return Ok(Vec::new()) };
         let mut rows: Vec<_> = match self.copy_of(table) {
+            Some(copy) if copy.is_listing(table) => {
+                self.writer.indexes.count_miss();
+                Vec::new()
+            }
             Some(copy) => copy.behind(table, revisions).take(ROWS_FOR_INDEX_MAX + 1).collect(),
             None if backlog.oldest >= revisions => Vec::new(),
             // No wait would help, and one such row is enough to fail the run.

@@ -63,11 +63,11 @@ impl<'a> Transaction<'a> {
     }
 
     /// Once the usual room is gone, there is more for the callers and handlers that have taken little of it. So there is
-    /// for rows that have, since the messages that fill it are for rows that no search finds.
+    /// for rows that have, since the messages that fill it are for rows that no search finds. Messages that wait for
+    /// their runs take none of it.
     pub fn has_room_to_park(&self, row_message: &RowMessage) -> bool {
         let (parked, limit) = (&self.state.system_state.parked, self.writer.limits.queue_bytes);
-        let (rows, bytes) =
-            (self.writer.detours.rows_in_shared_room(parked), self.writer.bytes_in_shared_room(self.state));
+        let (rows, bytes) = (self.writer.detours.rows_on_their_way(), self.writer.detours.bytes_on_their_way);
         let has_place = rows < PARKED_ROWS || parked.row_messages.contains_key(&row_message.addressee());
         let room = limit.saturating_mul(4).saturating_sub(bytes);
         let row_share = limit.saturating_mul(2).saturating_sub(bytes) / ROOM_DIVISOR;
@@ -76,7 +76,8 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn keep_parked(&mut self, row_message: &RowMessage) {
-        self.writer.detours.count(row_message);
+        debug_assert!(self.writer.detours.uncounted.is_over(), "no message is parked while they are counted");
+        self.writer.detours.count(self.state, row_message);
         self.note(SystemChange::Parked(Arc::new(row_message.clone())));
     }
 

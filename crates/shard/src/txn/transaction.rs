@@ -110,6 +110,9 @@ impl<'a> Transaction<'a> {
         if let Some(rooms) = &mut self.writer.rooms {
             rooms.observe(self.state, &mut self.writer.waits, id, [old.as_ref(), new.as_ref()]);
         }
+        if new.is_none() {
+            self.writer.detours.on_rerouted(self.state, id);
+        }
         self.writer.tail.keep(Undo::Row(id, old.clone()));
         old
     }
@@ -122,6 +125,10 @@ impl<'a> Transaction<'a> {
                 let ended =
                     self.writer.agenda.timers(self.state, row).iter().filter(|it| !timers.contains(it));
                 ended.for_each(|timer| self.writer.waits.end(&Step::Timer(row, timer.handler.clone())));
+            }
+            if let Some(timer) = self.writer.agenda.timer_aside(self.state, row) {
+                let payers = [self.state.payer_of_timer(row, timer), Payer::Row(row)];
+                payers.into_iter().for_each(|payer| self.writer.lines_aside.look_again(payer));
             }
             self.writer.agenda.replace(self.state, row, &timers);
             self.writer.agenda.watch(row, &timers, self.wall);

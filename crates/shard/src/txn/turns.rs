@@ -34,7 +34,7 @@ impl Writer {
     fn turn(&self, context: &Context, payer: Option<Payer>, handler: &str) -> Turn {
         let must_wait = context.logic.must_wait(Entry::Handler(handler));
         let gives_way = |payer| {
-            self.lines_aside.by_payer.contains_key(&payer)
+            self.lines_aside.has(payer)
                 || self.payers.is_beyond_log_share(payer, context.wall)
                 || context.is_suspended(self, Entry::Handler(handler), payer)
                 || must_wait && (!context.logic.must_yield() || self.payers.is_heavy(payer, context.wall))
@@ -86,7 +86,7 @@ impl Writer {
                 None => (payer, Timestamp(u64::MAX)),
             };
             self.agenda.set_aside(state, row, until);
-            self.lines_aside.join(payer).timers.insert((due, row));
+            self.lines_aside.add_timer(payer, due, row);
         }
         turn
     }

@@ -4,10 +4,10 @@ use crate::limits::CLOCK_TOLERANCE;
 use crate::state::State;
 use crate::writer::idle_runs::IdleRuns;
 use crate::writer::slices::{Sorter, walk};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::shard::timers::Timer;
-use zonedb_model::{CowMap, FastMap, FastSet, RowId, Timestamp, Walk, prefetch, rare};
+use zonedb_model::{CowMap, RowId, Timestamp, Walk, prefetch, rare};
 
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
@@ -24,13 +24,13 @@ pub struct Agenda {
     /// The time of the earlier writers' last transaction.
     pub last_commit: Timestamp,
     /// The rows that have a later place in the queue than their first timer's time.
-    put_off: FastMap<RowId, Timestamp>,
+    put_off: BTreeMap<RowId, Timestamp>,
     /// Those of them whose first timer waits for its payer's turn. See `delays`.
-    aside: FastSet<RowId>,
+    aside: BTreeSet<RowId>,
     /// The timers that have thrown or gone beyond a limit. Their rows' other timers go on meanwhile. See `waits`.
-    asleep: FastMap<RowId, Vec<Sleeper>>,
+    asleep: BTreeMap<RowId, Vec<Sleeper>>,
     /// The repeating timers that are due too late, by their rows and times, and when to look at each again.
-    pub doubted: FastSet<(RowId, Timestamp)>,
+    pub doubted: BTreeSet<(RowId, Timestamp)>,
     pub reviews: BTreeSet<(Timestamp, RowId, Timestamp)>,
     /// No timer was set by a later reading of the clock.
     latest_reading: Timestamp,
@@ -172,12 +172,6 @@ impl Agenda {
         self.replace_unlogged(state, row, self.timers(state, row).to_vec());
     }
 
-    /// Undoes every `put_off`.
-    pub fn end_short_rests(&mut self, state: &State) {
-        let rows: Vec<_> = self.put_off.keys().copied().filter(|row| !self.aside.contains(row)).collect();
-        rows.into_iter().for_each(|row| self.requeue(state, row));
-    }
-
     /// Passes over one of a row's timers until it is woken, or at most until this time.
     pub fn put_to_sleep(&mut self, state: &State, row: RowId, timer: &Timer, until: Timestamp) {
         let sleepers = self.asleep.entry(row).or_default();
@@ -186,15 +180,12 @@ impl Agenda {
         self.requeue(state, row);
     }
 
+    /// Ends a timer's sleep, and undoes `put_off` for its row.
     pub fn wake(&mut self, state: &State, row: RowId, handler: &str) {
-        if let Some(sleepers) = self.asleep.get_mut(&row) {
-            sleepers.retain(|sleeper| sleeper.handler != handler);
+        let sleepers = self.asleep.get_mut(&row).map(|it| it.retain(|sleeper| sleeper.handler != handler));
+        if sleepers.is_some() || self.put_off.contains_key(&row) && !self.aside.contains(&row) {
             self.requeue(state, row);
         }
-    }
-
-    pub fn wake_all(&mut self, state: &State) {
-        std::mem::take(&mut self.asleep).into_keys().for_each(|row| self.requeue(state, row));
     }
 
     /// The time from which one of a row's timers may be tried.
@@ -211,7 +202,7 @@ impl Agenda {
 
     /// A row's next timer, if the row is still being passed over.
     pub fn timer_aside<'a>(&'a self, state: &'a State, row: RowId) -> Option<&'a Timer> {
-        self.next_timer(state, row).filter(|_| self.aside.contains(&row))
+        self.aside.get(&row).and_then(|_| self.next_timer(state, row))
     }
 
     /// The time and the row of the timer that is due first.

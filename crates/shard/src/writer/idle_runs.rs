@@ -48,13 +48,12 @@ impl IdleRuns {
         Self { cursor: state.system_state.idle_cursor, ..Self::default() }
     }
 
-    /// Takes note of a row's timers. Returns its place, if that belongs in `ahead`.
+    /// For a new writer: takes note of a row's timers. Returns its place, if that belongs in `ahead`.
     #[inline]
     pub fn list(&mut self, state: &State, row: RowId, timers: &[Timer]) -> Option<(Timestamp, RowId)> {
-        if self.lags(row, timers) || state.system_state.lagging.contains_key(&row) {
+        // Any number of rows may lag, and the first transaction must not have to look at them all.
+        if self.note(state, row, timers).is_some() {
             self.unnoted.insert(row);
-        } else {
-            self.unnoted.remove(&row);
         }
         place(row, timers).filter(|place| Some(*place) > self.cursor)
     }
@@ -73,8 +72,12 @@ impl IdleRuns {
     #[inline]
     pub fn track(&mut self, state: &State, row: RowId, old: &[Timer], new: &[Timer]) {
         place(row, old).inspect(|old| _ = self.ahead.remove(old));
-        let place = self.list(state, row, new);
-        self.ahead.extend(place);
+        if self.lags(row, new) || state.system_state.lagging.contains_key(&row) {
+            self.unnoted.insert(row);
+        } else {
+            self.unnoted.remove(&row);
+        }
+        self.ahead.extend(place(row, new).filter(|place| Some(*place) > self.cursor));
     }
 
     fn lags(&self, row: RowId, timers: &[Timer]) -> bool {
@@ -99,20 +102,21 @@ impl IdleRuns {
         self.cursor != state.system_state.idle_cursor || !self.unnoted.is_empty()
     }
 
+    /// What must be noted of a row that has these timers in the agenda, if anything.
+    #[inline]
+    fn note(&self, state: &State, row: RowId, timers: &[Timer]) -> Option<SystemChange> {
+        let due =
+            |stored: &Timer| timers.iter().find(|it| it.handler == stored.handler).unwrap_or(stored).due;
+        let times = self.lags(row, timers).then(|| state.timers_of(row).iter().map(due).collect());
+        (times.as_ref() != state.system_state.lagging.get(&row)).then_some(SystemChange::Lagging(row, times))
+    }
+
     /// What a transaction must note, if the writer's agenda has these timers.
     pub fn notes<'a>(&self, state: &State, timers_of: impl Fn(RowId) -> &'a [Timer]) -> Vec<SystemChange> {
-        let note = |&row: &RowId| {
-            let timers = timers_of(row);
-            let due =
-                |stored: &Timer| timers.iter().find(|it| it.handler == stored.handler).unwrap_or(stored).due;
-            let times = self.lags(row, timers).then(|| state.timers_of(row).iter().map(due).collect());
-            (times.as_ref() != state.system_state.lagging.get(&row))
-                .then_some(SystemChange::Lagging(row, times))
-        };
         let has_moved = self.cursor != state.system_state.idle_cursor;
         self.unnoted
             .iter()
-            .filter_map(note)
+            .filter_map(|&row| self.note(state, row, timers_of(row)))
             .chain(has_moved.then_some(SystemChange::IdleCursor(self.cursor)))
             .collect()
     }

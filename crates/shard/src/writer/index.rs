@@ -116,6 +116,12 @@ impl Indexes {
         self.misses.get()
     }
 
+    /// Counts a search by an index of the shared tables that still lacks rows.
+    pub fn count_miss(&self) {
+        rare!("shard: a shared table's index is asked before it is whole");
+        self.misses.update(|misses| misses + 1);
+    }
+
     #[inline]
     pub fn is_building(&self) -> bool {
         self.is_building.get()

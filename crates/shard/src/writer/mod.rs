@@ -48,10 +48,11 @@ use crate::writer::table_changes::TableChanges;
 use crate::writer::tail::Tail;
 use crate::writer::tick_health::TickHealth;
 use crate::writer::unmigrated::Unmigrated;
-use crate::writer::waits::Waits;
+use crate::writer::waits::{Step, Waits};
 use rand::rngs::SmallRng;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_format::shared::Version;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::Edition;
 use zonedb_model::{Position, Stamp, Timestamp, Walk};
 
@@ -78,6 +79,7 @@ pub struct Writer {
     /// The version of the game that `borders`, `unmigrated`, `rooms` and the schedule of ticks were made for.
     pub followed_game: u64,
     pub edition: Edition,
+    pub cluster_version: ClusterVersion,
     /// See [`zonedb_model::logic::Logic::is_paused`]. Chores ask [`Writer::may_run`] instead.
     pub is_paused: bool,
     pub tick_health: TickHealth,
@@ -139,16 +141,38 @@ impl Writer {
 
     /// Has the steps tried again at once that have waited for rows, an index or the shared tables.
     pub fn end_short_rests(&mut self, state: &State) {
-        self.detours.end_rests();
-        self.agenda.end_short_rests(state);
-        self.rooms.iter_mut().for_each(|rooms| rooms.end_short_rests());
+        self.detours.review_soon();
+        if self.waits.release_resting() {
+            self.wake_released(state);
+        }
     }
 
     /// Has every step that waits tried again at once.
     pub fn end_all_rests(&mut self, state: &State) {
-        self.waits = Waits::default();
-        self.agenda.wake_all(state);
-        self.end_short_rests(state);
+        self.detours.review_soon();
+        if let Some(garbage) = self.waits.release_all() {
+            self.discard(state, garbage);
+            self.wake_released(state);
+        }
+    }
+
+    /// Hands a slice of the steps whose rests have been ended back to their chores.
+    pub fn wake_released(&mut self, state: &State) {
+        for (step, rested_until) in self.waits.take_released(self.limits.steps_per_turn()) {
+            match step {
+                Step::Timer(row, handler) => self.agenda.wake(state, row, &handler),
+                Step::Message(row, _) => self.detours.end_rest(row),
+                // After a publish, the survey finds the stranded rows afresh.
+                Step::Evict(row) => {
+                    self.rooms
+                        .iter_mut()
+                        .zip(rested_until)
+                        .for_each(|(rooms, until)| rooms.end_rest(row, until));
+                }
+                // The next scan of the leases comes within a second.
+                Step::Disconnect(_) => {}
+            }
+        }
     }
 
     /// Logs a failed call's details, unless this shard has logged its share for this second.

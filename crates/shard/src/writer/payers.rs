@@ -7,11 +7,12 @@
 //! server keep can make it a [`QuotaViolation`], and every zone then refuses the calls that would add to that.
 
 use crate::limits::{BLAMED_FOR, HEAVY_TIME, RATION_PERIOD};
+use crate::writer::slices::walk;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use zonedb_format::shard::payers::{Payer, QuotaViolation};
-use zonedb_model::usage::{Cost, Ledger, WINDOW};
-use zonedb_model::{FastMap, Key, Moment, RowId, Timestamp};
+use zonedb_model::usage::{Cost, Meter, Usage, WINDOW};
+use zonedb_model::{CowMap, FastMap, Key, Moment, RowId, Timestamp, Walk};
 
 /// What callers have cost a shard beside the runs of their calls.
 #[derive(Debug, Default)]
@@ -24,7 +25,8 @@ pub struct Bill {
 
 /// A writer's accounts.
 pub struct Payers {
-    ledger: Ledger<Payer>,
+    /// Each row can be a payer, so this can be as large as the shard.
+    ledger: CowMap<Payer, Meter>,
     /// The ledger's time, and what the wall clock read then.
     clock: (Moment, Timestamp),
     /// How many bytes a payer may lately have added to the log.
@@ -65,20 +67,24 @@ impl Payers {
 
     pub fn charge(&mut self, payer: Payer, cost: Cost, wall: Timestamp) {
         self.clock = (self.now(wall), wall);
-        self.ledger.charge(self.clock.0, payer, cost);
+        self.ledger.entry(payer).or_default().charge(self.clock.0, cost);
         if let Payer::Caller(caller) = payer {
             self.bill.work.push((caller, cost));
         }
     }
 
+    fn usage(&self, payer: Payer, wall: Timestamp) -> Usage {
+        self.ledger.get(&payer).map(|meter| meter.usage(self.now(wall))).unwrap_or_default()
+    }
+
     pub fn is_beyond_log_share(&self, payer: Payer, wall: Timestamp) -> bool {
-        let recent_bytes = || self.ledger.usage(self.now(wall), payer).bytes_a_second * WINDOW.as_secs_f64();
+        let recent_bytes = || self.usage(payer, wall).bytes_a_second * WINDOW.as_secs_f64();
         self.log_share < usize::MAX && recent_bytes() > self.log_share as f64
     }
 
     /// Whether its runs have lately taken enough time for others to notice.
     pub fn is_heavy(&self, payer: Payer, wall: Timestamp) -> bool {
-        self.ledger.usage(self.now(wall), payer).cores > HEAVY_TIME.div_duration_f64(WINDOW)
+        self.usage(payer, wall).cores > HEAVY_TIME.div_duration_f64(WINDOW)
     }
 
     /// Records that a run for this payer has run away.
@@ -111,9 +117,17 @@ impl Payers {
         self.to_crowded.insert(payer, (since, sent + bytes));
     }
 
+    /// Forgets those of about `count` more accounts that have decayed away.
+    pub fn prune_ledger(&mut self, progress: &mut Walk, count: usize, wall: Timestamp) {
+        let now = self.now(wall);
+        let spent = walk(&self.ledger, progress, count).into_iter().filter(|(_, it)| it.is_negligible(now));
+        for payer in Vec::from_iter(spent.map(|(payer, _)| payer)) {
+            self.ledger.remove(&payer);
+        }
+    }
+
     pub fn prune(&mut self, wall: Timestamp) {
         let now = self.now(wall);
-        self.ledger.prune(now);
         self.to_crowded.retain(|_, (since, _)| now - *since < RATION_PERIOD);
         self.culprits.retain(|_, blamed| now - *blamed < BLAMED_FOR);
     }

@@ -11,6 +11,7 @@ pub struct Pruning {
     pub archives: Walk,
     pub exchanges: Walk,
     pub orders: Walk,
+    pub payers: Walk,
 }
 
 impl Pruning {
@@ -21,10 +22,12 @@ impl Pruning {
         archives: Walk::START,
         exchanges: Walk::START,
         orders: Walk::START,
+        payers: Walk::START,
     };
 
     #[inline]
     pub fn is_over(&self) -> bool {
-        [self.pointers, self.calls, self.archives, self.exchanges, self.orders] == [Walk::OVER; 5]
+        [self.pointers, self.calls, self.archives, self.exchanges, self.orders, self.payers]
+            == [Walk::OVER; 6]
     }
 }

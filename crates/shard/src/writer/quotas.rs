@@ -73,6 +73,9 @@ impl Writer {
     /// Whether its own usual room is full. A line that waits for another zone does not count, or two zones could wait for
     /// each other.
     pub fn is_crowded_itself(&self, state: &State) -> bool {
+        if self.bytes_aside(state, Room::Own) < self.limits.runaway_bytes() {
+            return false;
+        }
         let lines = state.system_state.delayed.queues.iter();
         let own = lines.filter(|(_, (queue, _))| state.route(queue[0].addressee()).is_none());
         let bytes = own.map(|(payer, (_, bytes))| bytes - self.lines_aside.outbound_bytes_of(*payer));
@@ -118,22 +121,24 @@ impl Writer {
         let mut owners = std::mem::take(&mut self.payers.full_owners);
         owners.retain(|owner| self.has_been_given_too_much(*owner));
         self.payers.full_owners = owners;
-        let callers = state.system_state.delayed.payers().filter_map(|payer| match payer {
-            Payer::Caller(key) if self.has_too_many_messages(state, key) => {
-                Some(QuotaViolation::Messages(key))
-            }
-            _ => None,
+        let callers = self.lines_aside.payers().map_while(|payer| match payer {
+            Payer::Caller(key) => Some(key),
+            Payer::Row(_) => None,
         });
+        let callers = callers.filter(|key| self.has_too_many_messages(state, *key));
         let givers = self.detours.under_way.callers().filter(|key| self.has_too_many_row_transfers(*key));
         // Replies wait with their row, which may ask for more from another zone.
-        let sources = self.detours.by_source.keys();
+        let is_full = self.bytes_in_shared_room(state) >= self.limits.runaway_bytes();
+        let sources = self.detours.by_source.keys().take_while(|_| is_full);
         let crowders =
             sources.filter_map(|(key, handler)| key.filter(|_| self.is_crowded_by(state, (*key, handler))));
         let is_crowded = self.is_crowded_itself(state);
-        let rows = state.system_state.delayed.payers().filter(|payer| {
-            is_crowded && matches!(payer, Payer::Row(_)) && self.is_beyond_share(state, *payer, Room::Own)
-        });
+        let rows =
+            self.lines_aside.payers().take_while(|_| is_crowded).filter(|payer| {
+                matches!(payer, Payer::Row(_)) && self.is_beyond_share(state, *payer, Room::Own)
+            });
         callers
+            .map(QuotaViolation::Messages)
             .chain(rows.map(Payer::violation))
             .chain(givers.chain(crowders).map(QuotaViolation::Messages))
             .chain(self.payers.full_owners.iter().copied().map(QuotaViolation::Owner))

@@ -28,6 +28,8 @@ pub struct Rooms {
     queues: [VecDeque<Work>; 2],
     /// The stranded rows that are put off until a time.
     resting: BTreeSet<(Timestamp, RowId)>,
+    /// Those that were put off before the clock was set back.
+    outdated: Vec<BTreeSet<(Timestamp, RowId)>>,
     /// When the last of them was put off.
     rested_at: Timestamp,
     /// Whether a run has met a deleted room that still had contents, since one was last emptied.
@@ -82,6 +84,7 @@ impl Rooms {
             declared: declared.contents.clone(),
             queues: Default::default(),
             resting: BTreeSet::new(),
+            outdated: Vec::new(),
             rested_at: Timestamp(0),
             is_awaited: false,
         };
@@ -191,23 +194,30 @@ impl Rooms {
 
     /// Queues up to `most` of the rows whose rests are over. A clock that has been set back ends them all.
     pub fn wake(&mut self, wall: Timestamp, most: usize) {
-        if wall < self.rested_at {
-            self.end_short_rests();
+        if wall < self.rested_at && !self.resting.is_empty() {
+            self.outdated.push(std::mem::take(&mut self.resting));
         }
         for _ in 0..most {
-            let Some(&(until, row)) = self.resting.first().filter(|(until, _)| *until <= wall) else { break };
-            self.resting.remove(&(until, row));
+            if let Some((_, row)) = self.outdated.last_mut().and_then(BTreeSet::pop_first) {
+                self.outdated.pop_if(|rows| rows.is_empty());
+                self.try_again(row);
+            } else if let Some(&(until, row)) = self.resting.first().filter(|(until, _)| *until <= wall) {
+                self.end_rest(row, until);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// Undoes a `put_off`.
+    pub fn end_rest(&mut self, row: RowId, until: Timestamp) {
+        if self.resting.remove(&(until, row)) {
             self.try_again(row);
         }
     }
 
-    /// Undoes every `put_off`.
-    pub fn end_short_rests(&mut self) {
-        std::mem::take(&mut self.resting).into_iter().for_each(|(_, row)| self.try_again(row));
-    }
-
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
-        if self.queues.iter().any(|queue| !queue.is_empty()) {
+        if self.queues.iter().any(|queue| !queue.is_empty()) || !self.outdated.is_empty() {
             return Some(Timestamp(0));
         }
         self.resting.first().map(|(until, _)| if wall < self.rested_at { wall } else { *until })

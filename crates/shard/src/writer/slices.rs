@@ -7,7 +7,7 @@
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeSet, BinaryHeap};
 use std::hash::Hash;
-use zonedb_model::{CowMap, Walk};
+use zonedb_model::{CowMap, RowId, Walk};
 
 /// The next entries of a walk, which are about `count` or fewer.
 pub fn walk<'a, K: Copy + Eq + Hash, V: Clone>(
@@ -20,6 +20,18 @@ pub fn walk<'a, K: Copy + Eq + Hash, V: Clone>(
         entries.extend(map.slice(walk, count - entries.len()).map(|(key, value)| (*key, value)));
     }
     entries
+}
+
+/// The next `count` rows of a round over a sorted collection, which `from` reads from a row on. `next` is where the round is.
+pub fn go_round<I: Iterator<Item = RowId>>(
+    next: &mut RowId,
+    count: usize,
+    from: impl FnOnce(RowId) -> I,
+) -> Vec<RowId> {
+    let mut rows = from(*next);
+    let slice = rows.by_ref().take(count).collect();
+    *next = rows.next().unwrap_or_default();
+    slice
 }
 
 /// A merge sort that can be interrupted. To insert millions of entries in a tree in their own order takes a quarter of

@@ -6,16 +6,21 @@
 //! A step that has thrown or gone beyond a limit may fail until a publish, and a zone can have any number of those. So they
 //! are woken one at a time, and each that fails again makes the rest pause. Those that succeed follow each other at once.
 //! The functions take turns, so that a bug in one does not keep the steps of another waiting.
+//!
+//! The steps are filed by what they wait for, so nothing searches for them. When that comes, their file is *released* as a
+//! whole, and `Writer::wake_released` hands its steps back to their chores a slice at a time.
 
 use crate::limits::{
     LONG_REST_MAX, LONG_REST_MIN, PAUSE_PER_RUN_TIME, REST_PER_RUN_TIME, RETRY_PAUSE, SHORT_REST_DIVISOR,
     SHORT_REST_MAX, SHORT_REST_MIN,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use crate::writer::slices::Garbage;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::iter::Peekable;
 use std::time::Duration;
 use zonedb_format::log::{RowMessage, RowMessageId};
 use zonedb_model::ticks::TickTrouble;
-use zonedb_model::{FastMap, Moment, RowId, Timestamp};
+use zonedb_model::{Moment, RowId, Timestamp};
 
 /// A piece of committed work, with the row that it runs on.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,8 +42,12 @@ pub enum Rest {
 #[derive(Default)]
 pub struct Waits {
     steps: BTreeMap<Step, Wait>,
+    /// Those that wait for rows, an index, a quota or the shared tables.
+    resting: BTreeSet<Step>,
+    /// The steps whose rests have been ended, and that their chores have yet to be told of.
+    released: VecDeque<Peekable<Box<dyn Iterator<Item = Step> + Send>>>,
     /// How many of the steps that have yet to be woken are messages to each row.
-    messages_asleep: FastMap<RowId, usize>,
+    messages_asleep: BTreeMap<RowId, usize>,
     paused_until: Moment,
     by_function: BTreeMap<String, Summary>,
     /// The time that rests go by, and what the wall clock read then.
@@ -54,7 +63,9 @@ struct Wait {
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
     /// Its rest is `Rest::Until`.
-    Awake,
+    Resting {
+        until: Timestamp,
+    },
     Asleep {
         until: Moment,
     },
@@ -108,8 +119,9 @@ impl Waits {
         self.clock = (now, wall);
         let summary = self.by_function.entry(function.into()).or_default();
         (summary.steps, summary.tries, summary.last_reason) = (summary.steps + 1, summary.tries + 1, reason);
-        let (since, stage) = self.remove(&step).map_or((now, Stage::Awake), |wait| (wait.since, wait.stage));
-        if stage == Stage::Woken {
+        let earlier = self.remove(&step);
+        let since = earlier.as_ref().map_or(now, |wait| wait.since);
+        if earlier.is_some_and(|wait| wait.stage == Stage::Woken) {
             self.paused_until = now + RETRY_PAUSE.max(took * PAUSE_PER_RUN_TIME);
         }
         let (stage, rest) = if may_need_publish {
@@ -121,7 +133,9 @@ impl Waits {
             (Stage::Asleep { until }, Rest::UntilWoken)
         } else {
             let rest = ((now - since) / SHORT_REST_DIVISOR).clamp(SHORT_REST_MIN, SHORT_REST_MAX);
-            (Stage::Awake, Rest::Until(wall + rest.max(took * REST_PER_RUN_TIME)))
+            let until = wall + rest.max(took * REST_PER_RUN_TIME);
+            self.resting.insert(step.clone());
+            (Stage::Resting { until }, Rest::Until(until))
         };
         self.steps.insert(step, Wait { function: function.into(), since, stage });
         rest
@@ -143,8 +157,10 @@ impl Waits {
 
     fn remove(&mut self, step: &Step) -> Option<Wait> {
         let (step, wait) = self.steps.remove_entry(step)?;
-        if let Stage::Asleep { until } = wait.stage {
-            self.remove_sleeper(&wait.function, &(until, step));
+        match wait.stage {
+            Stage::Asleep { until } => self.remove_sleeper(&wait.function, &(until, step)),
+            Stage::Resting { .. } => _ = self.resting.remove(&step),
+            Stage::Woken => {}
         }
         let summary = self.summary(&wait.function);
         summary.steps -= 1;
@@ -174,15 +190,64 @@ impl Waits {
         self.steps.get(step).is_some_and(|wait| matches!(wait.stage, Stage::Asleep { .. }))
     }
 
-    /// When `wake_next` will have a step.
+    /// Releases the steps whose rests are short. Returns whether there are any.
+    pub fn release_resting(&mut self) -> bool {
+        let has_any = !self.resting.is_empty();
+        if has_any {
+            let steps = std::mem::take(&mut self.resting);
+            self.release(Box::new(steps.into_iter()));
+        }
+        has_any
+    }
+
+    /// Releases every step, and forgets how long each has waited. Returns the files that this leaves over, if there are any.
+    pub fn release_all(&mut self) -> Option<Garbage> {
+        let Self { steps, resting, released, messages_asleep, by_function, .. } = std::mem::take(self);
+        self.released = released;
+        (!steps.is_empty()).then(|| {
+            self.release(Box::new(steps.into_keys()));
+            Box::new((resting, messages_asleep, by_function)) as Garbage
+        })
+    }
+
+    /// The latest go first, so that a few steps do not wait for the millions of an earlier publish.
+    fn release(&mut self, steps: Box<dyn Iterator<Item = Step> + Send>) {
+        self.released.push_front(steps.peekable());
+    }
+
+    /// Takes about `count` released steps, with the end of the short rest that each has had. Those that have been tried
+    /// again since are left out. A row's timers are taken together, so that they fire in order.
+    pub fn take_released(&mut self, count: usize) -> Vec<(Step, Option<Timestamp>)> {
+        let Some(released) = self.released.front_mut() else { return Vec::new() };
+        let mut steps = Vec::from_iter(released.by_ref().take(count));
+        if let Some(&Step::Timer(last, _)) = steps.last() {
+            let is_on_row = |step: &Step| matches!(step, Step::Timer(row, _) if *row == last);
+            steps.extend(std::iter::from_fn(|| released.next_if(is_on_row)));
+        }
+        if released.peek().is_none() {
+            self.released.pop_front();
+        }
+        let with_rest = |step| match self.steps.get(&step).map(|wait| wait.stage) {
+            None => Some((step, None)),
+            Some(Stage::Resting { until }) if !self.resting.contains(&step) => Some((step, Some(until))),
+            Some(_) => None,
+        };
+        steps.into_iter().filter_map(with_rest).collect()
+    }
+
+    /// When `take_released` or `wake_next` will have a step.
     pub fn next_deadline(&self, wall: Timestamp) -> Option<Timestamp> {
+        if self.released.is_empty() { self.next_waking(wall) } else { Some(wall) }
+    }
+
+    fn next_waking(&self, wall: Timestamp) -> Option<Timestamp> {
         let first = self.by_function.values().filter_map(|it| Some(it.asleep.first()?.0)).min()?;
         Some(wall + (first.max(self.paused_until) - self.now(wall)))
     }
 
     /// Ends the rest of the step whose turn it is, if there is one.
     pub fn wake_next(&mut self, wall: Timestamp) -> Option<Step> {
-        let due = self.next_deadline(wall)?;
+        let due = self.next_waking(wall)?;
         self.clock = (self.now(wall), wall);
         if due > wall {
             return None;

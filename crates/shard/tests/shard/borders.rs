@@ -1,8 +1,9 @@
 //! Seeing over borders, with the test in the place of the nodes that carry the updates.
 
 use crate::world::{SHARDS, World, point};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{ShardId, Value};
-use zonedb_shard::BorderReception;
+use zonedb_shard::{BorderReception, Limits};
 
 const A: ShardId = SHARDS[0];
 const B: ShardId = SHARDS[1];
@@ -190,4 +191,61 @@ fn a_search_does_not_find_a_row_in_one_neighbour_that_it_has_read_to_be_far_away
     world.commit(C);
     carry(&mut world, C);
     assert_eq!(look(&mut world, B, watcher), [1500], "a newer version in transit was left out");
+}
+
+/// A world whose zone A has begun to send B a snapshot of sixty rows in parts. B has the last of the keys.
+fn sending_in_parts(version: ClusterVersion) -> (World, Vec<u64>) {
+    let mut world = World::running_within(Limits { slice_rows: 4, ..Limits::default() }, GAME);
+    let keys = Vec::from_iter((900..960).chain([1010]).map(|x| {
+        let key = world.join(A, A);
+        world.call(key, "move", &[point(x, 500)]).unwrap();
+        key
+    }));
+    world.settle();
+    world.zone(A).writer.set_cluster_version(version);
+    world.zone(A).writer.send_border_snapshot(B);
+    (world, keys)
+}
+
+/// Bug k-large-zone.
+#[test]
+fn a_snapshot_in_parts_is_read_only_once_it_is_whole_and_has_the_changes_of_that_time() {
+    let (mut world, keys) = sending_in_parts(ClusterVersion::FOURTH);
+    let (mut places, mut parts) = (Vec::from_iter(900..960), 0);
+    while carry(&mut world, A) == [BorderReception::Gathered] {
+        assert_eq!(look(&mut world, B, keys[60]), [1010]);
+        // One row leaves the strip, and another moves within it.
+        for (index, x) in [(parts, 100), (59 - parts, 800 + parts as i64)] {
+            world.call(keys[index], "move", &[point(x as i32, 500)]).unwrap();
+            places[index] = x;
+        }
+        parts += 1;
+    }
+    places.retain(|x| *x > 100);
+    places.push(1010);
+    places.sort_by_key(|x| -x);
+    assert!(parts >= 8, "{parts}");
+    assert_eq!(look(&mut world, B, keys[60]), places);
+    assert_eq!(carry(&mut world, A), [BorderReception::Taken]);
+}
+
+#[test]
+fn a_part_that_is_lost_is_a_gap_and_one_that_is_repeated_is_ignored() {
+    use BorderReception::{Gap, Gathered, Ignored};
+    let (mut world, keys) = sending_in_parts(ClusterVersion::FOURTH);
+    let parts = [(); 3].map(|()| world.zone(A).writer.take_border_updates(false).remove(0));
+    let taken = [1, 0, 0, 2].map(|index| world.zone(B).writer.receive_border_update(parts[index].clone()));
+    assert_eq!(taken, [Gap, Gathered, Ignored, Gap]);
+    world.zone(A).writer.send_border_snapshot(B);
+    assert_eq!(carry(&mut world, A), [Gathered]);
+    assert_eq!(world.zone(B).writer.receive_border_update(parts[1].clone()), Gap, "it is of the earlier one");
+    while carry(&mut world, A) == [Gathered] {}
+    assert_eq!(look(&mut world, B, keys[60]).len(), 61);
+}
+
+#[test]
+fn a_snapshot_is_sent_whole_while_release_0_5_may_receive_it() {
+    let (mut world, keys) = sending_in_parts(ClusterVersion(3));
+    assert_eq!(carry(&mut world, A), [BorderReception::Taken]);
+    assert_eq!(look(&mut world, B, keys[60]).len(), 61);
 }

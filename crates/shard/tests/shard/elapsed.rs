@@ -7,7 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
 use zonedb_format::request::Ask;
-use zonedb_model::{ColumnId, ShardId};
+use zonedb_model::logic::{Entry, Host, Logic, RunError};
+use zonedb_model::{Cells, ColumnId, ShardId, Value};
 use zonedb_shard::Limits;
 
 const A: ShardId = SHARDS[0];
@@ -359,4 +360,79 @@ fn a_row_behind_one_that_always_fails_has_its_shorter_run_in_the_same_period() {
     let before = paid(&world, sound);
     pass(&mut world, 5000);
     assert_eq!(paid(&world, sound), before + 500);
+}
+
+/// Bug sieve-2.
+#[test]
+fn a_row_that_moves_in_each_period_has_its_tick_behind_rows_that_always_fail() {
+    for (fault, least_runs) in [("null.rate;", 20), ("for (;;);", 12)] {
+        let mut world =
+            World::running(&with_fault(TICKS, &format!("if (rests) {fault} while (elapsed > 1000);")));
+        let mut keys = [(); 3].map(|()| world.join(A, A));
+        keys.sort();
+        let [here, there, hero] = keys;
+        world.call(there, "move", &[middle(B)]).unwrap();
+        pass(&mut world, 500);
+        [here, there].into_iter().for_each(|key| _ = world.call(key, "rest", &[]).unwrap());
+        pass(&mut world, 500);
+        let before = paid(&world, hero);
+        for period in 0..20 {
+            pass(&mut world, if period == 0 { 5000 } else { 500 });
+            world.call(hero, "move", &[middle([B, A][period % 2])]).unwrap();
+            world.settle();
+        }
+        assert!(paid(&world, hero) >= before + least_runs * 500, "{fault} {}", paid(&world, hero) - before);
+    }
+}
+
+/// Times the runs of a tick: a runaway takes 20 ms, and so would one of `longest` on any row but the `cheap` one.
+struct Timed {
+    game: Box<dyn Logic>,
+    longest: u32,
+    cheap: u64,
+    took: Duration,
+}
+
+impl Logic for Timed {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
+        let elapsed =
+            args.get(ColumnId(0)).and_then(|it| it.as_int()).filter(|_| host.row() != player(self.cheap));
+        self.took =
+            Duration::from_millis(20) * (elapsed.unwrap_or(0) as u32).min(self.longest) / self.longest;
+        self.game.run(entry, args, host)
+    }
+
+    fn last_run_time(&self) -> Duration {
+        self.took
+    }
+}
+
+/// Bug sieve-1. Each runaway would suspend the whole tick for seconds.
+#[test]
+fn forty_rows_catch_up_with_hardly_more_runaways_than_one_and_hold_back_no_cheaper_row() {
+    for (longest, is_caught_up) in [(3000, true), (500, false)] {
+        let costly = format!("while (elapsed > {longest} && !rests);");
+        let source = with_fault(TICKS, &costly).replace("if (!rests) ctx.update", "ctx.update");
+        let mut world = World::running(&source);
+        let keys = [(); 41].map(|()| world.join(A, A));
+        let cheap = keys[20];
+        world.call(cheap, "rest", &[]).unwrap();
+        let game = zonedb_script::compile(&zonedb_script::Sources::single(&source), None).unwrap();
+        world.logic = Box::new(Timed {
+            game: zonedb_script::load(&game).unwrap(),
+            longest,
+            cheap,
+            took: Duration::ZERO,
+        });
+        pass(&mut world, 500);
+        let before = keys.map(|key| paid(&world, key));
+        pass(&mut world, 5500);
+        (0..20).for_each(|_| pass(&mut world, 500));
+        for (key, before) in keys.into_iter().zip(before) {
+            let expected = if is_caught_up || key == cheap { 15_500 } else { 10_500 };
+            assert!(paid(&world, key) - before >= expected, "{longest}: {}", paid(&world, key) - before);
+        }
+        let failed = world.zone(A).writer.tick_troubles()[0].failed;
+        assert!(failed <= 10, "{longest}: {failed} runs have run away");
+    }
 }

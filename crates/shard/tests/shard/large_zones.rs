@@ -1,20 +1,23 @@
 //! No turn's work grows with a zone's size, and what is done in slices gives the same answers. No chore starves another.
 //!
-//! Work is counted, and not timed: the entries of the shard's maps that a turn passes, and the bytes that it allocates or frees.
+//! Work is counted, and not timed: the entries of the shard's maps that a turn passes, the bytes that it allocates or frees,
+//! and how often it asks whether a function may run.
 
 use crate::allocator::BYTES;
 use crate::world::{GRID, Reports, SHARDS, World, key_at, middle};
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::request::{Answer, Ask, Decline, Outcome, Presence, Request};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::logic::{Entry, Host, Logic, RunError};
 use zonedb_model::schema::Game;
+use zonedb_model::ticks::TickTrouble;
 use zonedb_model::{Cells, GatewayId, ShardId, Stamp, Value, take_entries_passed};
 use zonedb_script::Sources;
-use zonedb_shard::{Limits, Shard};
+use zonedb_shard::{BorderReception, Limits, Shard};
 
 const A: ShardId = SHARDS[0];
 
@@ -46,13 +49,20 @@ export const bag = call(player, {}, (ctx) => ctx.ownedBy(item, ctx.key).length);
 const TICK: &str =
     "export const age = everyRow(tree, 3600000, (ctx) => ctx.update(tree, ctx.key, { rings: 7 }));";
 
+thread_local! {
+    /// How often a writer has asked whether a function may run.
+    static QUESTIONS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// The most entries, bytes and questions of one turn of each kind.
+type Worst = BTreeMap<&'static str, [usize; 3]>;
+
 /// One zone, without the comparisons of whole states that `World` makes at each commit.
 struct Scene {
     world: World,
     game: Game,
     limits: Limits,
-    /// The most entries, and the most bytes, of one turn of each kind.
-    worst: BTreeMap<&'static str, [usize; 2]>,
+    worst: Worst,
 }
 
 impl Scene {
@@ -65,15 +75,17 @@ impl Scene {
     }
 
     fn turn<T>(&mut self, kind: &'static str, work: impl FnOnce(&mut World) -> T) -> T {
-        _ = (take_entries_passed(), BYTES.take());
+        _ = (take_entries_passed(), BYTES.take(), QUESTIONS.take());
         let result = work(&mut self.world);
         let zone = self.world.zone(A);
         while let Some(batch) = zone.writer.seal() {
             zone.follower.apply(&batch).unwrap();
             zone.writer.commit(batch.last());
         }
-        let (work, worst) = ([take_entries_passed(), BYTES.take()], self.worst.entry(kind).or_default());
-        *worst = [0, 1].map(|index| worst[index].max(work[index]));
+        let (work, worst) =
+            ([take_entries_passed(), BYTES.take(), QUESTIONS.take()], self.worst.entry(kind).or_default());
+        *worst = [0, 1, 2].map(|index| worst[index].max(work[index]));
+        zone.writer.is_writer().then(|| zone.writer.take_bill());
         // A node has another thread free it.
         drop((zone.writer.take_garbage(), zone.follower.take_garbage()));
         result
@@ -135,7 +147,7 @@ fn ints<const N: usize>(numbers: [u64; N]) -> [Value; N] {
 }
 
 /// The worst turns in the life of a zone with so many trees, timers and owned rows, and as many keys that have been called.
-fn worst_turns(count: u64) -> BTreeMap<&'static str, [usize; 2]> {
+fn worst_turns(count: u64) -> Worst {
     let mut scene = Scene::new(Limits { slice_rows: 512, carried_bytes: 64 << 10, ..Limits::default() });
     let keys =
         Vec::from_iter((1..).filter(|key| GRID.home(zonedb_model::Key(*key)) == A).take(count as usize + 1));
@@ -179,21 +191,38 @@ fn worst_turns(count: u64) -> BTreeMap<&'static str, [usize; 2]> {
     }
     scene.fail_over();
     scene.call("failover", me, "step", &[]);
+    scene.publish(&revised.replace("visibleAcross(0.1)", "visibleAcross(0.7)"));
+    scene.call("publish", me, "step", &[]);
+    scene.world.lend(SHARDS[1], |writer, context| _ = writer.tick(context, &Reports::default()));
+    scene.world.zone(A).writer.set_cluster_version(ClusterVersion::FOURTH);
+    for _ in 0..2 {
+        scene.turn("border", |world| world.zone(A).writer.send_border_snapshot(SHARDS[1]));
+        let carry = |world: &mut World| {
+            let part = world.zone(A).writer.take_border_updates(false).remove(0);
+            world.zone(SHARDS[1]).writer.receive_border_update(part)
+        };
+        let mut receptions = std::iter::repeat_with(|| scene.turn("border", carry));
+        assert_eq!(receptions.find(|it| *it != BorderReception::Gathered), Some(BorderReception::Taken));
+    }
     scene.worst
 }
 
 #[test]
 fn no_turn_does_more_work_in_a_zone_that_is_four_times_as_large() {
+    assert_no_growth(worst_turns, 20_000);
+}
+
+fn assert_no_growth(worst_turns: fn(u64) -> Worst, count: u64) {
     let [small, large] = std::thread::scope(|scope| {
-        [20_000, 80_000].map(|count| scope.spawn(move || worst_turns(count))).map(|it| it.join().unwrap())
+        [count, 4 * count].map(|count| scope.spawn(move || worst_turns(count))).map(|it| it.join().unwrap())
     });
     // A turn may meet one segment more.
     let has_grown = |kind: &&&str| {
-        [(0, 8000), (1, 600_000)]
+        [(0, 8000), (1, 600_000), (2, 100)]
             .iter()
             .any(|&(it, slack)| large[**kind][it] > small[**kind][it] * 3 / 2 + slack)
     };
-    assert_eq!(large.keys().find(has_grown), None, "{small:?}\n{large:?}");
+    assert_eq!(Vec::from_iter(large.keys().filter(has_grown)), [&""; 0], "{small:?}\n{large:?}");
 }
 
 /// The scene, its player, and the keys of its 300 trees.
@@ -413,4 +442,129 @@ fn a_pause_or_a_disputed_clock_holds_the_timers_that_were_set_aside_and_no_messa
         scene.world.zone(A).writer.set_clock_disputed(false);
         assert!(functions_run(&mut scene, 100, false).contains("slow"));
     }
+}
+
+/// Stands in for a node's scheduler that has time for all but `slow`, which it lets run once in a turn while it is throttled.
+struct Throttling {
+    game: Box<dyn Logic>,
+    log: Rc<RefCell<Runs>>,
+}
+
+#[derive(Default)]
+struct Runs {
+    is_throttled: bool,
+    may_slow_run: bool,
+    /// How often each function has returned.
+    done: BTreeMap<String, u64>,
+}
+
+impl Logic for Throttling {
+    fn run(&mut self, entry: Entry, args: &Cells, host: &mut dyn Host) -> Result<Value, RunError> {
+        let (result, mut log) = (self.game.run(entry, args, host), self.log.borrow_mut());
+        let function = if let Entry::Tick(name) = entry { Some(name) } else { entry.handler() };
+        if let Some(name) = function.filter(|_| result.is_ok()) {
+            *log.done.entry(name.into()).or_default() += 1;
+            log.may_slow_run &= name != "slow";
+        }
+        result
+    }
+
+    fn must_wait(&self, entry: Entry) -> bool {
+        QUESTIONS.set(QUESTIONS.get() + 1);
+        let log = self.log.borrow();
+        matches!(entry, Entry::Handler("slow")) && log.is_throttled && !log.may_slow_run
+    }
+}
+
+/// Each tree pays for a timer and a returned message that throw, a timer that waits for the clock to be checked, and a
+/// timer and a message that are throttled. A tick throws on it too. A message, a timer and a tick are sound.
+const WAITING: &str = r#"import { everyZone } from "zonedb";
+export const burn = handler({}, () => BUG), slow = handler({}, () => {}), date = handler({}, (ctx) => void ctx.now);
+export const parcel = handler({}, (ctx) => ctx.reject("no")).returned(() => BUG);
+export const bell = handler({}, (ctx) => {
+  ctx.cancelTimer(tree, ctx.key, bell);
+  ctx.setTimer(tree, ctx.key, burn, 1);
+  ctx.setTimer(tree, ctx.key, date, 3600000);
+  ctx.send(tree, ctx.key, parcel);
+  ctx.setInterval(tree, ctx.insert(tree, { at: ctx.zone.centre, kind: 0 }), chime, 1);
+});
+export const chime = handler({}, (ctx) => {
+  ctx.cancelTimer(tree, ctx.key, chime);
+  ctx.setTimer(tree, ctx.key, slow, 1);
+  ctx.send(tree, ctx.key, slow);
+});
+export const pulse = handler({}, () => {});
+export const sow = call(player, {}, (ctx) => {
+  for (let n = 0; n < 200; n++) ctx.setInterval(tree, ctx.insert(tree, { at: ctx.zone.centre, kind: 0 }), bell, 1);
+});
+export const knock = handler({}, (ctx) => ctx.send(player, ctx.key, pulse)), rust = everyZone(100, () => {});
+export const wilt = everyRow(tree, 3600000, () => BUG);
+export const beat = call(player, {}, (ctx) => ctx.setInterval(player, ctx.key, knock, 100));
+"#;
+
+/// The worst turns of a zone in which so many steps of each kind throw, rest and are throttled.
+fn worst_turns_among_waiting_steps(count: u64) -> Worst {
+    let (mut scene, me) = (Scene::new(Limits { slice_rows: 512, ..Limits::default() }), key_at(A, 0));
+    let log = Rc::new(RefCell::new(Runs { is_throttled: true, ..Runs::default() }));
+    let publish = |scene: &mut Scene, bug: &str| {
+        scene.publish(&format!("{GAME} {}", WAITING.replace("BUG", bug)));
+        let game = zonedb_script::load(&scene.game).unwrap();
+        scene.world.logic = Box::new(Throttling { game, log: log.clone() });
+    };
+    let done = |name: &str| log.borrow().done.get(name).copied().unwrap_or(0);
+    // It takes enough turns for every step, and fails if the tick or the throttled function gets no run in 100.
+    let run = |scene: &mut Scene, kind| {
+        scene.call(kind, me, "step", &[]);
+        let queued = ["pulse", "knock"].map(done);
+        for _ in 0..count / 2000 + 2 {
+            let before = ["rust", "slow"].map(done);
+            for turn in 0..100 {
+                log.borrow_mut().may_slow_run = turn % 10 == 0;
+                scene.world.wall = scene.world.wall + Duration::from_millis(5);
+                scene.tick(kind);
+            }
+            assert!(done("rust") > before[0], "{kind}");
+            // The first of those steps come due behind the timers that set them.
+            assert!(done("slow") > before[1] || [0, 2 * count].contains(&before[1]), "{kind}");
+            scene.turn(kind, |world| world.zone(A).writer.quota_violations());
+        }
+        // These queue with the rest of their kind.
+        assert!(done("pulse") > queued[0] && done("knock") > queued[1], "{kind}");
+    };
+    publish(&mut scene, "null.ash");
+    (0..count / 200).for_each(|_| _ = scene.call("growth", me, "sow", &[]));
+    scene.call("growth", me, "beat", &[]);
+    run(&mut scene, "first tries");
+    assert!(done("slow") > 0);
+    run(&mut scene, "asleep");
+    let troubles = scene.world.zone(A).writer.tick_troubles();
+    let is_all_waiting =
+        |it: &&TickTrouble| it.error.as_ref().is_some_and(|why| why.contains(&format!("{count} runs wait")));
+    assert_eq!(troubles.iter().filter(is_all_waiting).count(), 2, "{troubles:?}");
+    let image = scene.turn("checkpoint", |world| world.zone(A).writer.image());
+    scene.call("checkpoint", me, "step", &[]);
+    drop(image);
+    scene.fail_over();
+    run(&mut scene, "failover");
+    scene.world.zone(A).writer.set_clock_unchecked(true);
+    scene.world.wall = scene.world.wall + Duration::from_secs(3600);
+    run(&mut scene, "short rests");
+    scene.world.zone(A).writer.set_clock_unchecked(false);
+    publish(&mut scene, "{}");
+    let dates = done("date");
+    run(&mut scene, "publish");
+    assert_eq!([done("burn"), done("parcel"), done("date") - dates], [count; 3]);
+    log.borrow_mut().is_throttled = false;
+    run(&mut scene, "unthrottled");
+    assert_eq!(done("slow"), 2 * count);
+    assert!(scene.worst["asleep"][2] < 20, "a turn asks about a throttled function for many of its payers");
+    // Maps split and shrink their segments in whichever of the other phases they pass their limits.
+    let checkpoint = scene.worst.remove("checkpoint").unwrap();
+    let others = [0, 1, 2].map(|index| scene.worst.values().map(|it| it[index]).max().unwrap());
+    [("checkpoint", checkpoint), ("others", others)].into()
+}
+
+#[test]
+fn no_turn_does_more_work_among_four_times_as_many_steps_that_throw_rest_or_are_throttled() {
+    assert_no_growth(worst_turns_among_waiting_steps, 8000);
 }

@@ -322,3 +322,24 @@ fn a_hook_that_accepts_whoever_is_online_turns_away_only_newcomers() {
     let answer = world.pursue(row, Ask::Presence(Presence { session: SessionId(2), ..news }));
     assert!(matches!(answer, Answer::Done { outcome: Outcome::Rejected(_), .. }), "{answer:?}");
 }
+
+/// Bug trails-10.
+#[test]
+fn messages_go_round_a_stopped_home_however_many_replies_wait_in_their_zone() {
+    let more = r#"export const note = handler({}, (ctx) => add(ctx, 1));
+export const write = call(player, { to: t.key() }, (ctx, { to }) => ctx.send(player, to, note));"#;
+    let mut world = world(Limits { queue_bytes: 10_000, ..Limits::default() }, THROWS, more);
+    let (key, other) = (world.join(A, A), world.join(B, B));
+    let (writer, reader) = (world.join(A, A), world.join(C, B));
+    for _ in 0..200 {
+        begin_each_kind(&mut world, A, key, other);
+        world.settle();
+    }
+    assert!(troubles(&mut world).contains("400 runs wait"));
+    world.zone(A).writer.set_stopped([C].into());
+    begin(&mut world, A, writer, "write", &[number(reader)]).unwrap();
+    assert_eq!(world.zone(A).writer.take_wanted_rows(), [player(reader)], "it waits for the home");
+    world.zone(A).writer.on_rows_found(&[(player(reader), B)]);
+    world.settle();
+    assert_eq!(count(&world, reader), 1);
+}

@@ -197,3 +197,29 @@ fn a_hook_that_waits_for_the_shared_shard_holds_no_calls() {
     let arrival = Presence { needs_admission: true, admitted: Some(Stamp(1)), ..arrival };
     assert_eq!(world.ask(A, Ask::Presence(arrival)), Err(Decline::NotRun), "the player's calls are held");
 }
+
+/// Bug k-large-zone.
+#[test]
+fn a_search_of_a_shared_table_waits_for_an_index_that_is_built_in_slices_while_the_rows_change() {
+    let source = HEAD.replace("t.u32()", "t.u32().indexed()")
+        + "export const tally = call(player, {}, (ctx) => add(ctx, ctx.find(price, 'gold', 7).length));";
+    let mut world = World::running(&source);
+    let key = world.join(A, A);
+    share(&mut world, 1);
+    let table = world.schema.table_named("price").unwrap().clone();
+    let set = |world: &mut World, key, gold| {
+        let cells = Cells::new([(table.columns[0].id, Value::Int(gold))]);
+        world.shared.as_mut().unwrap().put(Position(1), RowId::new(table.id, Key(key)), Some(cells));
+    };
+    (1..=100).for_each(|key| set(&mut world, key, 7));
+    world.shared.as_mut().unwrap().begin_indexes(&world.schema);
+    let mut slices = 0;
+    while world.shared.as_mut().unwrap().build_indexes(10) {
+        slices += 1;
+        assert_eq!(call(&mut world, A, key, "tally"), Err(Decline::Early));
+        // The index has had the first of these rows, and has yet to have the second.
+        [slices, 101 - slices].into_iter().for_each(|key| set(&mut world, key, 8));
+    }
+    call(&mut world, A, key, "tally").unwrap();
+    assert_eq!((slices, count(&world, key)), (9, 82));
+}

@@ -1,8 +1,12 @@
 //! Copies of one shard's rows, indexed by where they are.
 
+use crate::writer::borders::reach_of;
 use std::collections::{BTreeMap, BTreeSet};
-use zonedb_format::shard::borders::{RowCopy, Slot};
+use zonedb_format::shard::borders::{BorderUpdate, Reaches, RowCopy, Slot};
 use zonedb_model::{FastMap, Point, Rect, RowId, Seq, ShardId, TableId};
+
+/// So many copies are freed in well under a millisecond.
+const QUICKLY_FREED: usize = 4096;
 
 /// A table, and the row and column of a square whose side is that table's reach.
 type Square = (TableId, i32, i32);
@@ -20,6 +24,20 @@ pub struct Copies {
 }
 
 impl Copies {
+    pub fn is_large(&self) -> bool {
+        self.rows.len() > QUICKLY_FREED
+    }
+
+    /// Takes an update's edits and receipts.
+    pub fn apply(&mut self, update: BorderUpdate, reaches: &Reaches) {
+        self.received.extend(update.received);
+        for (slot, copy) in update.rows {
+            if let Some(reach) = reach_of(reaches, slot.id.table()) {
+                self.set(slot, copy, reach);
+            }
+        }
+    }
+
     /// Sets or removes a copy. `reach` must always be the same for one table.
     pub fn set(&mut self, slot: Slot, copy: Option<RowCopy>, reach: i32) {
         let entry = |copy: &RowCopy| Some((square(slot.id.table(), copy.point()?, reach), slot));

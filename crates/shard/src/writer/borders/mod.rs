@@ -11,11 +11,16 @@
 
 mod copies;
 mod outbound;
+mod parts;
 mod search;
+
+pub use parts::BorderPost;
 
 use crate::state::State;
 use crate::writer::borders::copies::Copies;
 use crate::writer::borders::outbound::Outbound;
+use crate::writer::borders::parts::Gathering;
+use crate::writer::slices::{Garbage, walk};
 use zonedb_format::log::{Change, Receipt, Transit, Txn};
 use zonedb_format::shard::borders::{BorderUpdate, Reaches, RowCopy, Slot};
 use zonedb_model::schema::Schema;
@@ -26,6 +31,8 @@ use zonedb_model::{CowMap, Position, Rect, RowId, Seq, ShardId, TableId, rare};
 pub enum BorderReception {
     /// The copies are now at its position.
     Taken,
+    /// It is a part of a snapshot, and more must come before any of that is read.
+    Gathered,
     /// It is older than the copies, or was made for another game.
     Ignored,
     /// It does not follow on from the copies. Ask its sender for a snapshot.
@@ -51,7 +58,13 @@ struct Neighbour {
     copies: Option<(Position, Copies)>,
     /// The copies that have grown too old to be read. An update that was only late follows on from them.
     lapsed: Option<(Position, Copies)>,
+    gathering: Option<Gathering>,
     outbound: Outbound,
+}
+
+/// What the zone with this area has of a row that is shown.
+fn seen_from(area: Rect, reaches: &Reaches, slot: Slot, copy: &RowCopy) -> Option<RowCopy> {
+    copy.seen_from(area.grown(reach_of(reaches, slot.id.table())?))
 }
 
 impl Borders {
@@ -73,6 +86,7 @@ impl Borders {
             area: grid.area(id),
             copies: None,
             lapsed: None,
+            gathering: None,
             outbound: Outbound::default(),
         };
         let neighbours = adjacent.map(neighbour).collect();
@@ -154,18 +168,27 @@ impl Borders {
     }
 
     /// Makes the next update for this neighbour a snapshot. A neighbour is sent nothing before its first.
-    pub fn send_snapshot(&mut self, to: ShardId, state: &State) {
+    /// With an id for it, the snapshot is sent in parts.
+    pub fn send_snapshot(&mut self, to: ShardId, state: &State, in_parts: Option<u64>) {
         let Some(neighbour) = self.neighbours.iter_mut().find(|it| it.id == to && self.is_surveyed) else {
             return;
         };
-        let rows = self.shown.iter().filter_map(|(slot, copy)| {
-            let strip = neighbour.area.grown(reach_of(&self.reaches, slot.id.table())?);
-            Some((*slot, copy.seen_from(strip)?))
-        });
-        neighbour.outbound = Outbound::from_snapshot(state.position, rows);
+        let (area, reaches) = (neighbour.area, &self.reaches);
+        neighbour.outbound = match in_parts {
+            Some(snapshot) => Outbound::in_parts(state.position, snapshot),
+            None => {
+                let seen = |(slot, copy): (&Slot, _)| Some((*slot, seen_from(area, reaches, *slot, copy)?));
+                Outbound::from_snapshot(state.position, self.shown.iter().filter_map(seen))
+            }
+        };
         for from in state.grid.shards_in(neighbour.area.grown(1)) {
             neighbour.outbound.push_receipt(state.position, from, state.received(from));
         }
+    }
+
+    /// How many rows a snapshot has to look at.
+    pub fn rows_shown(&self) -> usize {
+        self.shown.len()
     }
 
     /// Whether this neighbour is being sent updates.
@@ -174,17 +197,24 @@ impl Borders {
     }
 
     /// The updates that have committed. With `even_if_empty`, each neighbour that has had its snapshot gets one.
+    /// A part of a snapshot looks at about `count` rows.
     pub fn take_updates(
         &mut self,
         state: &State,
         committed: Position,
         even_if_empty: bool,
-    ) -> Vec<BorderUpdate> {
+        count: usize,
+    ) -> Vec<BorderPost> {
         let (from, game_version) = (state.id, state.system_state.game_version);
         let update = |neighbour: &mut Neighbour| {
+            neighbour.outbound.add_rows(state.position, |rows| {
+                let seen =
+                    |(slot, copy)| Some((slot, Some(seen_from(neighbour.area, &self.reaches, slot, copy)?)));
+                walk(&self.shown, rows, count).into_iter().filter_map(seen).collect()
+            });
             let (after, rows) = neighbour.outbound.take(committed, even_if_empty)?;
             let (reaches, received) = (self.reaches.clone(), neighbour.outbound.take_receipts(committed));
-            Some(BorderUpdate {
+            let update = BorderUpdate {
                 from,
                 to: neighbour.id,
                 game_version,
@@ -193,40 +223,64 @@ impl Borders {
                 position: committed,
                 rows,
                 received,
-            })
+            };
+            Some(BorderPost { update, part: neighbour.outbound.take_part(committed) })
         };
         self.neighbours.iter_mut().filter_map(update).collect()
     }
 
-    /// `game_version` is that of the game which will read the copies.
-    pub fn receive(&mut self, update: BorderUpdate, game_version: u64) -> BorderReception {
+    /// `game_version` is that of the game which will read the copies. Those that a snapshot replaces go to `garbage`.
+    pub fn receive(
+        &mut self,
+        post: BorderPost,
+        game_version: u64,
+        garbage: &mut Vec<Garbage>,
+    ) -> BorderReception {
+        let BorderPost { update, part } = post;
         let is_readable = update.reaches == self.reaches && update.game_version <= game_version;
         let neighbour = self.neighbours.iter_mut().find(|it| it.id == update.from);
-        let Some(Neighbour { copies, lapsed, .. }) = neighbour.filter(|_| is_readable) else {
+        let Some(Neighbour { copies, lapsed, gathering, .. }) = neighbour.filter(|_| is_readable) else {
             return BorderReception::Ignored;
         };
-        if let Some(old) = lapsed.take().filter(|(position, _)| update.after == Some(*position)) {
-            *copies = Some(old);
+        let mut discard = |old: Option<Copies>| {
+            garbage.extend(old.filter(Copies::is_large).map(|old| Box::new(old) as Garbage));
+        };
+        match lapsed.take() {
+            Some(old) if update.after == Some(old.0) && part.is_none() => *copies = Some(old),
+            old => discard(old.map(|(_, old)| old)),
         }
         // What is at a committed position never changes, so it does not matter which writer sent the last update.
-        let have = copies.as_ref().map(|(position, _)| *position);
-        if have > Some(update.position) {
+        let (have, position) = (copies.as_ref().map(|(position, _)| *position), update.position);
+        if let Some(part) = part {
+            if part.index == 0 && gathering.as_ref().is_none_or(|it| !it.is_of(part)) {
+                discard(gathering.replace(Gathering::of(part)).map(|old| old.copies));
+            }
+            let Some(gathered) = gathering else { return BorderReception::Gap };
+            if let Err(reception) = gathered.admit(part) {
+                return reception;
+            }
+            gathered.copies.apply(update, &self.reaches);
+            let Some(whole) = gathering.take_if(|_| part.is_last) else { return BorderReception::Gathered };
+            rare!("shard: a neighbour's snapshot has come in parts");
+            if have > Some(position) {
+                discard(Some(whole.copies));
+                return BorderReception::Ignored;
+            }
+            discard(copies.replace((position, whole.copies)).map(|(_, old)| old));
+            return BorderReception::Taken;
+        }
+        if have > Some(position) {
             return BorderReception::Ignored;
         }
         if update.after.is_none() {
-            *copies = None;
+            discard(copies.take().map(|(_, old)| old));
         } else if update.after != have {
             rare!("shard: a gap in a neighbour's updates");
             return BorderReception::Gap;
         }
-        let (position, copies) = copies.get_or_insert_default();
-        *position = update.position;
-        copies.received.extend(update.received);
-        for (slot, copy) in update.rows {
-            if let Some(reach) = reach_of(&self.reaches, slot.id.table()) {
-                copies.set(slot, copy, reach);
-            }
-        }
+        let (at, copies) = copies.get_or_insert_default();
+        *at = position;
+        copies.apply(update, &self.reaches);
         BorderReception::Taken
     }
 
