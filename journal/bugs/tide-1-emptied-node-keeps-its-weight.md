@@ -1,6 +1,6 @@
 # tide-1: A node that was emptied while it was slow is given no busy zone again
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -11,10 +11,10 @@ An independent tester of calls and placement (a model) found it on real processe
 
 `Placer::plan` gives `Weights::update` only the nodes that have replicas, so an empty node keeps its weight. A busy shard goes only to a node of sound weight. `relief` and `rescue_heavy_writers` also consider only nodes that hold shards.
 
-## A fix to try
+## Fix
 
-Update the weight of every node that reports, with an idle load if it has no shards.
+A node without shards may earn its weight back like any other. It does not count towards what is usual, and its weight does not fall.
 
 ## Test
 
-[`tide/1_healed_node_gets_no_replicas.py`](../../testing/known-bugs/tide/1_healed_node_gets_no_replicas.py) is expected to fail. It takes three minutes, so it runs only by hand.
+`a_node_that_was_emptied_while_it_was_slow_is_filled_again_once_it_is_quick` in the directory's `weights`.

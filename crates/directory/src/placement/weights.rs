@@ -154,16 +154,22 @@ impl Weights {
         let mut heard = Vec::new();
         for (node, vitals) in loads.keys().filter_map(|node| Some((*node, news.vitals(now, *node).last()?))) {
             // Each node repeats the weight that it was last told, so a new writer of the directory forgets none.
-            let entry = self.nodes.entry(node).or_insert_with(|| Entry::new(now, vitals.weight.part()));
+            self.nodes.entry(node).or_insert_with(|| Entry::new(now, vitals.weight.part()));
+            heard.push((node, vitals));
+        }
+        for (_, entry) in self.nodes.iter_mut().filter(|(node, _)| news.vitals(now, **node).next().is_some())
+        {
             entry.lasting +=
                 (entry.capacity.value().max(LEAST) - entry.lasting) * passed.div_duration_f64(LASTING_WINDOW);
-            heard.push((node, vitals));
         }
         let Some(usual) = self.usual(&heard, loads) else { return };
         let is_yielding = |entry: &&Entry| entry.fell_at.is_some_and(|at| now - at < YIELDS_FOR);
         let yielding = self.nodes.values().filter(is_yielding).count();
         let mut may_yield = loads.len().div_ceil(YIELDING_DIVISOR).saturating_sub(yielding);
 
+        // A node that has been emptied says nothing of what is usual, but must be able to earn its weight back.
+        let emptied = self.nodes.keys().filter(|node| !loads.contains_key(node));
+        heard.extend(emptied.filter_map(|node| Some((*node, news.vitals(now, *node).last()?))));
         heard.sort_by_key(|(_, vitals)| std::cmp::Reverse(vitals.pace.wait));
         for (node, last) in heard {
             let entry = self.nodes.get_mut(&node).expect("it was just entered");
@@ -176,8 +182,13 @@ impl Weights {
             let ceiling = entry.lowest_ceiling(now, usual.relative_speed(last.pace));
             if lagging == 0 && !entry.lags {
                 entry.capacity.follow(now, usual.raised(last.pace, weight, ceiling), Duration::ZERO);
-            } else if entry.lags && 2 * lagging > NodeVitals::KEPT && usual.has_room && may_yield > 0 {
-                let lowered = usual.lowered(last, loads[&node]);
+            } else if entry.lags
+                && 2 * lagging > NodeVitals::KEPT
+                && usual.has_room
+                && may_yield > 0
+                && let Some(load) = loads.get(&node)
+            {
+                let lowered = usual.lowered(last, *load);
                 if lowered <= weight - STEP_MIN {
                     rare!("a lagging node's weight falls");
                     entry.capacity.set(now, lowered);

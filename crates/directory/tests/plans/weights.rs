@@ -3,6 +3,7 @@
 use crate::stage::Stage;
 use std::collections::BTreeSet;
 use zonedb_format::map::Edit;
+use zonedb_format::operator::DirectoryOrder;
 use zonedb_model::{NodeId, ShardId};
 
 /// 30 nodes, which the country and a town of 20 zones fill to about half.
@@ -170,4 +171,22 @@ fn a_new_writer_of_the_directory_keeps_the_weights() {
         stage.run(1);
         assert!(lightened(&stage) == [7].into() && highest_demand(&stage) < 0.9, "{:?}", stage.demands());
     }
+}
+
+/// Bug tide-1.
+#[test]
+fn a_node_that_was_emptied_while_it_was_slow_is_filled_again_once_it_is_quick() {
+    let (mut stage, node) = (Stage::new(4, 2, 4), NodeId(4));
+    stage.node_speeds.insert(NodeId(1), 1.0);
+    stage.loads.extend(stage.map().world.grid.shards().map(|zone| (zone, 5000)));
+    stage.settle();
+    stage.far_nodes.insert(node);
+    stage.run(20);
+    stage.order(DirectoryOrder::Drain { node, draining: true });
+    stage.settle();
+    assert!(stage.map().is_emptied(node) && lightened(&stage) == [4].into());
+    stage.far_nodes.clear();
+    stage.order(DirectoryOrder::Drain { node, draining: false });
+    stage.run(90);
+    assert!(lightened(&stage).is_empty() && writers(&stage, 4) > 0);
 }
