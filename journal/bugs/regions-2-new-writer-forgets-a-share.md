@@ -1,6 +1,6 @@
 # regions-2: The directory's next writer forgets a share that has just been lowered
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -13,8 +13,8 @@ Shares are not in the directory's log. They reach its other replicas in the answ
 
 ## Fix
 
-There is none yet. The writer could send the shares to its followers before it proposes a plan that rests on them.
+The writer sends any lowered shares to its followers ahead of each proposal, on the same links. It takes cluster version 4.
 
 ## Test
 
-`testing/known-bugs/run regions-2` kills the writer as soon as it has emptied such a gateway, which then has a third of the zones again for about 2 s. With a pause of 3 s before the kill, it stays empty.
+`a_slow_gateway_stays_empty_if_the_directorys_writer_dies_as_soon_as_it_has_emptied_it` in the node's `grey`.

@@ -1,6 +1,6 @@
 # tide-3: `status --check` misses gateways that are back
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -11,10 +11,10 @@ An independent tester of calls and placement (a model) found it on real processe
 
 By reading: `GatewayRoster::hear_directory` knows the directory's writer only by its node. A writer that restarts renews the dead process's lease, so the other nodes count that process as having run beside its successor.
 
-## A fix to try
+## Fix
 
-Compare the writer's term as well as its node.
+For 10 s after it has begun to listen, the directory's writer says with each answer how long ago that was. The term would not have done, since a writer that was paused also renews every lease. It takes cluster version 4.
 
 ## Test
 
-[`tide/3_check_misses_gateways_that_are_back.py`](../../testing/known-bugs/tide/3_check_misses_gateways_that_are_back.py) is expected to fail.
+`a_dead_gateway_that_a_restarting_writer_keeps_on_the_map_is_not_missed` in the node's `gateway_roster.rs`.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::map::{GatewayReport, Group, Map, Placement};
-use zonedb_format::operator::{Disk, NodePace, NodeReport, ReplicaReport, Role, Weight};
+use zonedb_format::operator::{Disk, NodePace, NodeReport, REPORT_EVERY, ReplicaReport, Role, Weight};
 use zonedb_format::versions::Release;
 use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{FastMap, GatewayId, Moment, NodeId, Position, ReplicaId, ShardId};
@@ -120,6 +120,8 @@ pub struct News {
     gateway_games: BTreeMap<GatewayId, u64>,
     /// When each of those last said that it is fetching many mirrors.
     gateway_loadings: BTreeMap<GatewayId, Moment>,
+    /// When each of those last said that it has stalled streams, and how many.
+    gateway_stalls: BTreeMap<GatewayId, (Moment, u32)>,
     /// The backup agent's release, when a node last heard it, and until when the agent counts as running.
     backup: Option<(Release, Moment, Moment)>,
 }
@@ -133,6 +135,7 @@ impl News {
             gateways: BTreeMap::new(),
             gateway_games: BTreeMap::new(),
             gateway_loadings: BTreeMap::new(),
+            gateway_stalls: BTreeMap::new(),
             signs_of_life: BTreeMap::new(),
             backup: None,
         }
@@ -265,6 +268,22 @@ impl News {
         self.gateway_loadings.iter().map(|(id, heard)| (*id, *heard))
     }
 
+    pub fn on_gateway_stalls(&mut self, now: Moment, gateway: GatewayId, count: u32) {
+        if self.gateway_stalls.len() < REPORTERS_MAX {
+            self.gateway_stalls.insert(gateway, (now, count));
+        }
+    }
+
+    /// The count of stalled streams that came with each running thread's latest report, if one did.
+    pub fn stalls(&self, now: Moment) -> Vec<(GatewayId, u32)> {
+        let latest = |(id, (said, count)): (&GatewayId, &(Moment, u32))| {
+            let (reported, _) = self.gateways.get(id)?;
+            let is_current = *said + REPORT_EVERY / 2 > *reported;
+            (is_current && self.gateway_silence(now, *id) <= SILENT_AFTER).then_some((*id, *count))
+        };
+        self.gateway_stalls.iter().filter_map(latest).collect()
+    }
+
     /// A gateway that has lately reported, is not stopping, and is not known to have this version of the game.
     pub fn gateway_without(&self, now: Moment, game_version: u64) -> Option<&GatewayReport> {
         let heard =
@@ -389,6 +408,7 @@ impl News {
         self.gateways.retain(|_, (heard, _)| now - *heard <= silent_for);
         self.gateway_games.retain(|id, _| self.gateways.contains_key(id));
         self.gateway_loadings.retain(|_, heard| now - *heard <= silent_for);
+        self.gateway_stalls.retain(|_, (heard, _)| now - *heard <= silent_for);
         self.signs_of_life.retain(|id, heard| now - *heard <= silent_for || map.gateways.contains_key(id));
     }
 }

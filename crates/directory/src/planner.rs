@@ -178,10 +178,19 @@ impl Planner {
         self.news.on_gateway_loading(now, gateway);
     }
 
+    pub fn on_gateway_stalls(&mut self, now: Moment, gateway: GatewayId, count: u32) {
+        self.news.on_gateway_stalls(now, gateway, count);
+    }
+
     /// Whether it has heard of a gateway that is not on `map` yet.
     pub fn has_gateway_to_list(&self, map: &Map) -> bool {
         map.version < self.listing_version
             || self.news.gateways().any(|it| !map.gateways.contains_key(&it.id))
+    }
+
+    /// How long ago it began to listen, which gave every gateway a new lease, while any may be living on that one.
+    pub fn leases_renewed(&self, now: Moment, map: &Map) -> Option<Duration> {
+        Some(now - self.news.listening_since).filter(|ago| *ago <= LEASE && !map.gateways.is_empty())
     }
 
     /// Counts a sign of life from a gateway. Returns whether that gateway is sure to stay on the map for a `LEASE`.
@@ -283,6 +292,7 @@ impl Planner {
             let verdict = match &open.order {
                 DirectoryOrder::Overview
                 | DirectoryOrder::CheckShares
+                | DirectoryOrder::CountStalls
                 | DirectoryOrder::AwaitGateways { .. }
                     if self.expects_gateway_report(now, map) =>
                 {
@@ -301,6 +311,7 @@ impl Planner {
                         None => Response::Done { map_version: map.version },
                     })
                 }
+                DirectoryOrder::CountStalls => Verdict::Answer(Response::Stalls(self.news.stalls(now))),
                 DirectoryOrder::Join(node, member) => orders::join(map, *node, member),
                 DirectoryOrder::Publish { game, replacing } => self.publish(now, map, game, *replacing),
                 DirectoryOrder::AddSharedShard => match map.shared_shard() {

@@ -120,6 +120,15 @@ pub enum Message {
     GatewayLoading(GatewayId),
     /// From a gateway's thread to the writer of these zones. Another replica passes it on once. It takes cluster version 4.
     Watchers(Vec<Watchers>),
+    /// Goes the same way, before a `GatewayReport` whose thread has told so many clients that their streams are stalled. It takes
+    /// cluster version 4.
+    GatewayStalls(GatewayId, u32),
+    /// From the directory's writer, before each `ReportTaken` for a while after it has given every gateway a new lease: how long
+    /// ago that was. It takes cluster version 4.
+    LeasesRenewed(std::time::Duration),
+    /// From the directory's writer to its followers, before it proposes a plan that rests on these. It takes
+    /// cluster version 4.
+    GatewayCapacities(Box<crate::map::GatewayCapacities>),
 }
 
 #[test]

@@ -81,6 +81,8 @@ pub enum DirectoryOrder {
     /// Answered with `Done` if every gateway carries its share of the players, and otherwise with `Waiting`. It is sent only
     /// to a node whose release has cluster version 4, but at any version, since an upgrade is when it is needed.
     CheckShares,
+    /// Answered with `Stalls`. It takes cluster version 4.
+    CountStalls,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,6 +122,8 @@ pub enum Response {
     /// The order cannot be carried out yet, for this reason, and has been dropped. Ask again if it is still wanted.
     Waiting(String),
     Functions(FunctionReport),
+    /// For each gateway thread that has any: how many of its clients have been told that their streams are stalled.
+    Stalls(Vec<(GatewayId, u32)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

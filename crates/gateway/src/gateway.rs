@@ -751,8 +751,11 @@ impl Gateway {
         let has_queued =
             self.services.as_mut().is_some_and(|it| std::mem::take(&mut it.feeds.has_had_long_queue));
         let is_loading = has_queued || self.cx.first_plan.holds_fetches();
-        if is_loading && self.cx.map().cluster_version >= ClusterVersion::FOURTH {
-            self.cx.effects.send(node, Message::GatewayLoading(report.id));
+        let stalled = self.cx.metrics.stalled_connections as u32;
+        if self.cx.cluster.map().is_some_and(|map| map.cluster_version >= ClusterVersion::FOURTH) {
+            let loading = is_loading.then_some(Message::GatewayLoading(report.id));
+            let stalls = (stalled > 0).then_some(Message::GatewayStalls(report.id, stalled));
+            loading.into_iter().chain(stalls).for_each(|message| self.cx.effects.send(node, message));
         }
         self.cx.effects.send(node, Message::GatewayReport(report));
     }

@@ -60,6 +60,10 @@ struct Link {
     backoff: Backoff,
     /// How long the first round waits, and until when that holds.
     patience: (Duration, Moment),
+    /// Since when it has had a detour.
+    detoured: Option<Moment>,
+    /// Its detour has outlasted any false alarm.
+    is_cut: bool,
 }
 
 /// The probing of a peer that has not been heard since it was sent something.
@@ -210,7 +214,9 @@ impl Detours {
                     self.outgoing.push(by_way_of(Some(*others[turn % others.len()]), peer, Content::Probe));
                 }
             }
-            match link.search.as_ref().and_then(Search::relay).or(link.asked.map(|(relay, _)| relay)) {
+            let relay = link.search.as_ref().and_then(Search::relay).or(link.asked.map(|(relay, _)| relay));
+            link.judge(now, peer, relay);
+            match relay {
                 Some(relay) => self.relays.insert(peer, relay),
                 None => self.relays.remove(&peer),
             };
@@ -224,7 +230,12 @@ impl Detours {
         if self.relays.is_empty() { None } else { self.relays.get(&peer).copied() }
     }
 
-    /// The peers whose links are cut, each with its relay.
+    /// The peers whose links are cut. A link that is only being dialled, or is busy, may have a detour for a moment too.
+    pub fn cut_links(&self) -> impl Iterator<Item = Peer> {
+        self.relays.keys().copied().filter(|peer| self.links.get(peer).is_some_and(|link| link.is_cut))
+    }
+
+    /// The peers that have detours, each with its relay.
     pub fn iter(&self) -> impl Iterator<Item = (Peer, NodeId)> {
         self.relays.iter().map(|(peer, relay)| (*peer, *relay))
     }
@@ -241,6 +252,19 @@ impl Link {
         if now < until { patience } else { ROUND }
     }
 
+    /// Takes the relay that is in use, and logs when the link comes to count as cut, or ceases to.
+    fn judge(&mut self, now: Moment, peer: Peer, relay: Option<NodeId>) {
+        self.detoured = relay.map(|_| self.detoured.unwrap_or(now));
+        let lasting = relay.filter(|_| self.detoured.is_some_and(|since| now - since >= FALSE_ALARM_MAX));
+        match (std::mem::replace(&mut self.is_cut, lasting.is_some()), lasting) {
+            (false, Some(relay)) => {
+                tracing::warn!(?peer, %relay, "a link is cut, so its messages go through another node")
+            }
+            (true, None) => tracing::info!(?peer, "a link's messages no longer go through another node"),
+            _ => {}
+        }
+    }
+
     /// Begins a round, if one is due. Returns whether new relays should be tried in it.
     fn probe(&mut self, now: Moment, peer: Peer, outgoing: &mut Vec<(Peer, Message)>) -> bool {
         let Some(search) = self.search.as_mut().filter(|search| now >= search.next_round) else {
@@ -249,7 +273,6 @@ impl Link {
         search.found.take_if(|(_, at)| now - *at >= PROOF_LASTS);
         let is_mended = search.direct_echo.is_some_and(|at| now - at < PROOF_LASTS);
         if is_mended && (search.found.is_none() || !self.backoff.is_waiting(now)) {
-            tracing::info!(?peer, "a link works again");
             self.search = None;
             return false;
         }
@@ -268,7 +291,6 @@ impl Link {
         if search.taken.is_none() {
             search.taken = Some(now);
             rare!("messages go round a cut link");
-            tracing::warn!(?peer, %relay, "a link is cut, so its messages go through another node");
         }
         if !is_mended {
             self.backoff.note_failure(now);

@@ -82,6 +82,14 @@ impl GatewayRoster {
         }
     }
 
+    /// The directory's writer gave every gateway a new lease so long ago. It may be the same node as before, after a restart
+    /// or a pause.
+    pub fn hear_of_new_leases(&mut self, now: Moment, ago: Duration) {
+        if let Some((_, span)) = &mut self.confirmed {
+            span.start = span.start.max(Moment(now.0.saturating_sub(ago.as_micros() as u64)));
+        }
+    }
+
     /// Takes the id and the URL of each gateway thread on a new version of the map.
     pub fn follow<'a>(
         &mut self,
@@ -203,6 +211,21 @@ mod tests {
         for second in 0..40 {
             let now = Moment(u64::from(second) * 1_000_000);
             roster.hear_directory(now, NodeId(1 + second / 9), 1);
+            roster.hear_gateway(now, new);
+        }
+        roster.follow(Moment(40_000_000), 2, [(new, "a")].into_iter());
+        assert_eq!(roster.missing(Moment(40_000_000)).concat(), "");
+    }
+
+    /// Bug tide-3.
+    #[test]
+    fn a_dead_gateway_that_a_restarting_writer_keeps_on_the_map_is_not_missed() {
+        let (mut roster, [dead, new]) = (GatewayRoster::default(), [1, 2].map(|it| GatewayId(it << 32)));
+        roster.follow(Moment(0), 1, [(dead, "a"), (new, "a")].into_iter());
+        for second in 0..40 {
+            let now = Moment(second * 1_000_000);
+            roster.hear_of_new_leases(now, Duration::from_secs(second % 6));
+            roster.hear_directory(now, NodeId(1), 1);
             roster.hear_gateway(now, new);
         }
         roster.follow(Moment(40_000_000), 2, [(new, "a")].into_iter());

@@ -10,6 +10,7 @@ mod cut_messages;
 mod error;
 mod finalize;
 mod functions;
+mod handovers;
 mod hub;
 mod job_cuts;
 mod job_file;

@@ -1,5 +1,6 @@
 //! The cluster as its nodes tell it. It needs no directory, since that is when it is wanted most.
 
+use crate::hub::Hub;
 use crate::{Error, Operator, RETRY_AFTER, Result};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use zonedb_format::operator::{
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::MigrationProgress;
 use zonedb_model::ticks::TickTrouble;
-use zonedb_model::{FastMap, NodeId, Position, ShardId};
+use zonedb_model::{FastMap, GatewayId, NodeId, Position, ShardId};
 
 /// A node that takes longer counts as silent. A large cluster gets a little more for each node to be dialled.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -35,18 +36,25 @@ pub struct Status {
     pub overview: Option<Overview>,
     /// Why the gateways are still taking over players from each other, if the directory says that they are.
     pub unfilled_gateway: Option<String>,
-    replicas: FastMap<Group, Vec<(NodeId, ReplicaReport)>>,
+    /// By gateway thread: the clients that have been told that their streams are stalled. `None` while the directory is down,
+    /// and before cluster version 4.
+    pub stalls: Option<BTreeMap<GatewayId, u32>>,
+    pub(crate) replicas: FastMap<Group, Vec<(NodeId, ReplicaReport)>>,
 }
 
 impl Status {
-    fn new(map: Arc<Map>, reports: BTreeMap<NodeId, NodeReport>, overview: Option<Overview>) -> Self {
+    pub(crate) fn new(
+        map: Arc<Map>,
+        reports: BTreeMap<NodeId, NodeReport>,
+        overview: Option<Overview>,
+    ) -> Self {
         let mut replicas = FastMap::<_, Vec<_>>::default();
         for (node, report) in &reports {
             for replica in &report.replicas {
                 replicas.entry(replica.group).or_default().push((*node, replica.clone()));
             }
         }
-        Self { map, reports, overview, unfilled_gateway: None, replicas }
+        Self { map, reports, overview, unfilled_gateway: None, stalls: None, replicas }
     }
 
     /// What the nodes that answered say of a group.
@@ -242,6 +250,12 @@ impl Status {
         })
     }
 
+    /// How many clients have been told that their streams are stalled, and how many clients there are.
+    pub fn stalled_clients(&self) -> Option<(u32, u32)> {
+        let clients = self.overview.as_ref()?.gateways.iter().map(|it| it.clients).sum();
+        Some((self.stalls.as_ref()?.values().sum(), clients))
+    }
+
     /// Describes each link that is known to be cut. Its messages go through another node, if any reaches both ends.
     pub fn cut_links(&self) -> Vec<String> {
         let mut cuts = BTreeSet::new();
@@ -281,6 +295,18 @@ impl Status {
 
 pub(crate) fn is_doubted(stall: &Stall) -> bool {
     matches!(stall.cause, StallCause::Doubted { .. } | StallCause::Demoted { .. })
+}
+
+/// Asks the directory's `writer`.
+async fn count_stalls(hub: &Hub, map: &Map, writer: NodeId) -> Option<BTreeMap<GatewayId, u32>> {
+    if map.cluster_version < ClusterVersion::FOURTH {
+        return None;
+    }
+    let order = Order::Directory(DirectoryOrder::CountStalls);
+    match hub.order(Peer::Node(writer), order, answer_limit(map)).await? {
+        Response::Stalls(stalls) => Some(stalls.into_iter().collect()),
+        _ => None,
+    }
 }
 
 impl Operator {
@@ -336,11 +362,13 @@ impl Operator {
         {
             map = self.hub.map(latest).await.unwrap_or(map);
         }
-        let unfilled_gateway = match planner.and_then(|node| reports.get(&node)) {
-            Some(report) => self.unfilled_gateway(report, limit).await,
-            None => None,
+        let (unfilled_gateway, stalls) = match planner.and_then(|node| reports.get(&node)) {
+            Some(writer) => {
+                tokio::join!(self.unfilled_gateway(writer, limit), count_stalls(&self.hub, &map, writer.id))
+            }
+            None => (None, None),
         };
-        Ok(Status { unfilled_gateway, ..Status::new(map, reports, overview) })
+        Ok(Status { unfilled_gateway, stalls, ..Status::new(map, reports, overview) })
     }
 
     /// Asks the directory's writer, whose report this is. One of release 0.5 cannot tell.
@@ -516,6 +544,44 @@ mod tests {
         };
         status.overview = Some(Overview { gateways: vec![load], ..Overview::default() });
         assert_eq!(status.trouble(), None);
+    }
+
+    /// Bug x-status-at-full-size.
+    #[test]
+    fn a_writer_that_is_being_moved_is_no_trouble_once_its_shard_has_settled() {
+        let electing = |report: &mut NodeReport| report.replicas[1].role = Role::Electing;
+        let mut status = one_node(electing);
+        assert_eq!(status.nodes_in_handovers(), [NodeId(1)].into());
+        status.take_settled_groups(one_node(electing).reports);
+        assert!(status.trouble().is_some_and(|why| why.contains("shard 0 has no writer")));
+        // The next move has begun meanwhile.
+        status.take_settled_groups(one_node(|it| it.replicas[0].role = Role::Electing).reports);
+        assert_eq!((status.trouble(), status.nodes_in_handovers().len()), (None, 0));
+
+        let restarted = one_node(|it| it.replicas[1].role = Role::Starting);
+        assert!(restarted.nodes_in_handovers().is_empty() && restarted.trouble().is_some());
+    }
+
+    /// Bug x-status-at-full-size.
+    #[test]
+    fn many_stalled_streams_are_trouble() {
+        let mut status = one_node(|_| {});
+        for (stalled, clients, is_trouble) in [(315_000, 400_000, true), (500, 400_000, false), (3, 3, false)]
+        {
+            let (id, memory, heaviest) = (GatewayId(1), Default::default(), Vec::new());
+            let load = GatewayLoad {
+                id,
+                clients,
+                logins_waiting: 0,
+                mirrors: 0,
+                memory,
+                is_stopping: false,
+                heaviest,
+            };
+            status.overview = Some(Overview { gateways: vec![load], ..Overview::default() });
+            status.stalls = Some([(id, stalled)].into());
+            assert_eq!(status.trouble().is_some_and(|why| why.contains("stalled")), is_trouble);
+        }
     }
 
     /// Bug backup-931.

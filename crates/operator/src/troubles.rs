@@ -2,8 +2,13 @@
 
 use crate::Status;
 use crate::status::is_doubted;
-use zonedb_format::map::Group;
+use zonedb_format::map::{Group, Placement};
 use zonedb_format::operator::{Disk, NodeReport, Role};
+
+/// A few streams stall in any large world, as behind a slow teleport. It is trouble if one in this many has,
+const STALLED_ONE_IN: u32 = 20;
+/// and if they are more than this many.
+const FEW_STALLED: u32 = 32;
 
 /// A kind of reason for which a cluster is not healthy.
 #[derive(Clone, Copy)]
@@ -17,7 +22,7 @@ pub struct Check {
 
 impl Check {
     /// In the order in which an operator should put things right.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self { name: "stalled", bars_readiness: true, finding: stalled },
         Self { name: "node", bars_readiness: true, finding: unfit_node },
         Self { name: "no_writer", bars_readiness: true, finding: lack_of_writer },
@@ -26,6 +31,7 @@ impl Check {
         Self { name: "cut_link", bars_readiness: false, finding: |it| it.cut_links().into_iter().next() },
         Self { name: "no_gateway", bars_readiness: false, finding: lack_of_any_gateway },
         Self { name: "gateways", bars_readiness: false, finding: Status::lack_of_gateways },
+        Self { name: "streams", bars_readiness: false, finding: stalled_streams },
         Self { name: "shares", bars_readiness: false, finding: |it| it.unfilled_gateway.clone() },
         Self { name: "migration", bars_readiness: false, finding: failed_migration },
         Self::UNANSWERED,
@@ -88,7 +94,12 @@ fn lack_of_writer(status: &Status) -> Option<String> {
 }
 
 fn unsettled_group(status: &Status) -> Option<String> {
-    status.map.groups().find_map(|(group, placement)| match status.writer(group)? {
+    status.map.groups().find_map(|(group, placement)| why_unsettled(status, group, placement))
+}
+
+/// `None` too for a group that has no writer.
+pub(crate) fn why_unsettled(status: &Status, group: Group, placement: &Placement) -> Option<String> {
+    match status.writer(group)? {
         _ if !status.is_whole(group) => Some(format!("{group} is short of a replica")),
         _ if !placement.leaving.is_empty() => Some(format!("{group} is moving")),
         _ if let Some(why) = status.misplacement(group) => Some(format!("{group} {why}")),
@@ -96,7 +107,13 @@ fn unsettled_group(status: &Status) -> Option<String> {
             Some(format!("{group} is written by node {writer}, not {}", placement.writer))
         }
         _ => None,
-    })
+    }
+}
+
+fn stalled_streams(status: &Status) -> Option<String> {
+    let (stalled, clients) = status.stalled_clients()?;
+    (stalled > FEW_STALLED && stalled >= clients / STALLED_ONE_IN)
+        .then(|| format!("the streams of {stalled} of {clients} clients are stalled"))
 }
 
 fn lack_of_any_gateway(status: &Status) -> Option<String> {

@@ -136,3 +136,13 @@ fn a_whole_world_passes_in_the_calm_and_is_on_time_through_a_roll() {
     assert!(calm.iter().all(|(_, passes)| *passes), "{calm:?}");
     assert!(seconds < 6.0 * 45.0 && very_late / seconds < 0.02 && moves < 0.7, "{very_late} in {seconds} s");
 }
+
+/// Bug x-status-at-full-size.
+#[test]
+fn stalled_streams_are_counted_until_a_report_comes_without_any() {
+    let mut stage = busy(4);
+    stage.planner.on_gateway_stalls(stage.now, GatewayId(2), 700);
+    assert_eq!(stage.order(DirectoryOrder::CountStalls), Response::Stalls(vec![(GatewayId(2), 700)]));
+    stage.run(2);
+    assert_eq!(stage.order(DirectoryOrder::CountStalls), Response::Stalls(Vec::new()));
+}

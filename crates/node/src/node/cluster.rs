@@ -17,7 +17,7 @@ use zonedb_format::fencing::Fencing;
 use zonedb_format::map::{GatewayReport, Map, MapUpdate, Member};
 use zonedb_format::operator::{DirectoryOrder, NodeReport, Order, REPORT_EVERY, Response};
 use zonedb_format::replica::GroupId;
-use zonedb_format::versions::Release;
+use zonedb_format::versions::{ClusterVersion, Release};
 use zonedb_format::{Message, Peer};
 use zonedb_model::logic::BeginLoading;
 use zonedb_model::{Moment, NodeId, codec};
@@ -198,7 +198,7 @@ impl NodeContext {
 
     /// The servers that it reaches only through another node, in order.
     fn cut_links(&self) -> Box<[Peer]> {
-        BTreeSet::from_iter(self.detours.iter().map(|(peer, _)| peer)).into_iter().collect()
+        BTreeSet::from_iter(self.detours.cut_links()).into_iter().collect()
     }
 }
 
@@ -304,6 +304,9 @@ impl Node {
             let map_version = report.map_version;
             planner.on_node_report(now, report);
             self.context.gateway_capacities = planner.gateway_capacities();
+            if let Some(ago) = planner.leases_renewed(now, self.context.map()) {
+                self.cluster.gateway_roster.hear_of_new_leases(now, ago);
+            }
             let stopped = planner.stopped_shards(now, self.context.map().world.grid);
             self.row_search().set_stopped(stopped);
             self.claimant().ask_who_has_returned(me);
@@ -455,6 +458,11 @@ impl ReportTaker<'_> {
         let answer = match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => {
                 planner.on_node_report(self.context.now, report);
+                if let Some(ago) = planner.leases_renewed(self.context.now, self.context.map())
+                    && self.context.map().cluster_version >= ClusterVersion::FOURTH
+                {
+                    self.context.send(Peer::Node(from), Message::LeasesRenewed(ago));
+                }
                 let may_succeed = self.context.map().directory.nodes().any(|node| node == from);
                 Message::ReportTaken {
                     capacities: may_succeed.then(|| planner.gateway_capacities().into()),
@@ -495,6 +503,13 @@ impl ReportTaker<'_> {
         match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
             Some(planner) => planner.on_gateway_loading(self.context.now, gateway),
             None => self.pass_to_directory(from, Message::GatewayLoading(gateway)),
+        }
+    }
+
+    pub(super) fn on_gateway_stalls(&mut self, from: Peer, gateway: zonedb_model::GatewayId, count: u32) {
+        match self.replicas.touch(GroupId::DIRECTORY).and_then(Replica::planner) {
+            Some(planner) => planner.on_gateway_stalls(self.context.now, gateway, count),
+            None => self.pass_to_directory(from, Message::GatewayStalls(gateway, count)),
         }
     }
 

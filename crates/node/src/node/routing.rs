@@ -73,6 +73,12 @@ impl Node {
                 self.row_search().set_stopped(stopped);
                 self.cluster.on_report_taken(&mut self.context, from, map_version, is_stalled)
             }
+            (Message::LeasesRenewed(ago), Peer::Node(_)) => {
+                self.cluster.gateway_roster.hear_of_new_leases(self.context.now, ago)
+            }
+            (Message::GatewayCapacities(capacities), Peer::Node(_)) => {
+                self.context.gateway_capacities = *capacities
+            }
             (Message::Response { response, .. }, Peer::Node(from)) => {
                 self.cluster.on_response(&mut self.context, from, response)
             }
@@ -94,6 +100,9 @@ impl Node {
             (Message::Watchers(reports), _) => reports
                 .into_iter()
                 .for_each(|it| take_watchers(&mut self.context, &mut self.replicas, from, it)),
+            (Message::GatewayStalls(gateway, count), _) => {
+                self.report_taker().on_gateway_stalls(from, gateway, count)
+            }
             (Message::FindRows(rows), _) => self.row_search().on_find_rows(from, &rows),
             (Message::RowsFound(found), Peer::Node(_)) => self.row_search().on_rows_found(&found),
             (Message::PresenceReport(report), Peer::Gateway(_)) => {

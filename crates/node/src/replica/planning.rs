@@ -4,9 +4,11 @@ use super::Replica;
 use crate::context::NodeContext;
 use crate::machine::Machine;
 use zonedb_directory::{Directory, Effect, Planner};
-use zonedb_format::Message;
+use zonedb_format::map::GatewayCapacities;
 use zonedb_format::operator::{DirectoryOrder, Response};
 use zonedb_format::record::Payload;
+use zonedb_format::versions::ClusterVersion;
+use zonedb_format::{Message, Peer};
 use zonedb_model::{Moment, Stamp, TimelineId};
 
 impl Replica {
@@ -79,11 +81,15 @@ impl Replica {
         };
         planner.set_wall(node.wall, node.is_time_confirmed());
         let next = planner.poll(node.now, directory.map());
-        for effect in planner.effects().collect::<Vec<_>>() {
+        let effects = Vec::from_iter(planner.effects());
+        if effects.iter().any(|effect| matches!(effect, Effect::Propose(_))) {
+            share_capacities(node, planner.gateway_capacities());
+        }
+        for effect in effects {
             match effect {
                 Effect::Propose(command) => self.propose(node, &Payload::Command(&command)),
                 // A node learns that it has joined from the map.
-                Effect::Respond { to, .. } if to == zonedb_format::Peer::Node(node.me()) => {}
+                Effect::Respond { to, .. } if to == Peer::Node(node.me()) => {}
                 Effect::Respond { to, ticket, response } => {
                     node.send(to, Message::Response { ticket, response })
                 }
@@ -91,4 +97,17 @@ impl Replica {
         }
         Some(next)
     }
+}
+
+/// Sends the directory's followers any lowered capacities ahead of the plan that rests on them. A successor would otherwise undo that plan.
+fn share_capacities(node: &mut NodeContext, capacities: GatewayCapacities) {
+    if capacities.threads.is_empty() && node.gateway_capacities.threads.is_empty()
+        || node.map().cluster_version < ClusterVersion::FOURTH
+    {
+        return;
+    }
+    for follower in Vec::from_iter(node.map().directory.nodes().filter(|it| *it != node.me())) {
+        node.send(Peer::Node(follower), Message::GatewayCapacities(capacities.clone().into()));
+    }
+    node.gateway_capacities = capacities;
 }

@@ -122,11 +122,11 @@ impl Replica {
         }
         // The directory has no calls, and nor has a world without a game.
         let Machine::Shard(shard) = &self.machine else { return None };
-        if node.peers.clock.timeline().is_none() {
-            return Some(StallCause::NoLogicalClock);
-        }
         if node.map().game_version == 0 {
             return None;
+        }
+        if node.peers.clock.timeline().is_none() {
+            return Some(StallCause::NoLogicalClock);
         }
         if node.game.as_ref().is_none_or(|game| game.version < shard.game_version()) {
             return Some(StallCause::NoGame);

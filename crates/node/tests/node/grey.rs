@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::Message;
 use zonedb_format::map::{GatewayReport, Pace};
-use zonedb_format::operator::NodePace;
+use zonedb_format::operator::{NodePace, Order, Response};
 use zonedb_model::{GatewayId, NodeId};
 
 fn cluster(nodes: u32) -> Rig {
@@ -204,4 +204,41 @@ fn the_directorys_next_writer_leaves_a_slow_gateway_empty() {
         let map = rig.hosts[other].node.as_ref().unwrap().map().unwrap();
         assert!(turn < 30 || map.weight_of(slow) == 0 && map.weight_of(GatewayId(1)) > 0, "in turn {turn}");
     }
+}
+
+/// Bug regions-2.
+#[test]
+fn a_slow_gateway_stays_empty_if_the_directorys_writer_dies_as_soon_as_it_has_emptied_it() {
+    let (mut rig, slow) = (cluster(3), GatewayId(2));
+    let Message::GatewayReport(report) = crate::leases::gateway_report() else { unreachable!() };
+    let writer = rig.hosts[0].node.as_ref().unwrap().map().unwrap().directory.writer.0 as usize;
+    let (other, mut was_emptied) = ((writer + 1) % 3, false);
+    for turn in 0..3000 {
+        for id in [GatewayId(1), slow].into_iter().filter(|_| turn % 40 == 0) {
+            let pace = Pace { edges_wait: ms(if id == slow { 300 } else { 0 }), ..Pace::default() }.into();
+            rig.ask_as(GATEWAY, other, Message::GatewayReport(GatewayReport { id, pace, ..report.clone() }));
+        }
+        rig.run(ms(5));
+        let map = rig.hosts[other].node.as_ref().unwrap().map().unwrap();
+        let is_empty = map.weight_of(slow) == 0 && map.weight_of(GatewayId(1)) > 0;
+        assert!(is_empty || !was_emptied, "in turn {turn}");
+        if is_empty && !std::mem::replace(&mut was_emptied, true) {
+            rig.hosts[writer].crash();
+        }
+    }
+    assert!(was_emptied);
+}
+
+/// Bug x-status-at-full-size. A link that is still being dialled looks like this.
+#[test]
+fn a_link_counts_as_cut_only_once_its_detour_has_lasted() {
+    let mut rig = cluster(3);
+    let reported = |rig: &mut Rig| match rig.order(0, Order::Status) {
+        Response::Report(report) => report.cut_links.len(),
+        other => panic!("{other:?}"),
+    };
+    rig.cuts = vec![(NodeId(0), NodeId(1)), (NodeId(1), NodeId(0))];
+    rig.until("a detour is taken", ms(2000), |rig| rig.metrics(0).cut_links == 1);
+    assert_eq!(reported(&mut rig), 0);
+    rig.until("the link is reported", ms(1200), |rig| reported(rig) == 1);
 }

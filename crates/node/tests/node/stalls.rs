@@ -1,6 +1,7 @@
 //! A group that has work and does not commit it is reported, whatever the cause, and no other is.
 
 use crate::rig::{Rig, Shape, ZONE, ms};
+use zonedb_format::map::Placement;
 use zonedb_format::operator::{Role, StallCause};
 use zonedb_format::replication::ReplicaMessage;
 use zonedb_model::NodeId;
@@ -165,4 +166,18 @@ fn a_tick_that_would_fill_the_log_is_slowed_and_the_calls_go_on() {
         (bytes + 200_000..limit as u64).contains(&rig.metrics(0).log_bytes),
         "the tick has stopped, or goes on"
     );
+}
+
+/// Bug x-status-at-full-size. The logical clock starts only once every shard has been heard of.
+#[test]
+fn a_founding_whose_last_nodes_are_late_stalls_no_shard() {
+    let mut rig = Rig::unfounded(Shape { nodes: 9, columns: 9, ..Shape::default() }, Default::default());
+    rig.found_with(|map| map);
+    let map = rig.hosts[0].node.as_ref().unwrap().map().unwrap().clone();
+    let is_far = |it: &&Placement| it.nodes().all(|node| map.directory.nodes().all(|other| other != node));
+    let late = map.placements.iter().find(is_far).unwrap().nodes().filter(|node| node.0 != 0);
+    late.for_each(|node| rig.hosts[node.0 as usize].crash());
+    rig.run(ms(6000));
+    assert!(rig.hosts[0].node.as_ref().unwrap().timeline().is_none());
+    assert!(!causes(&mut rig).contains(&StallCause::NoLogicalClock));
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_model::NodeId;
 use zonedb_net::Config;
-use zonedb_operator::{Check, Operator};
+use zonedb_operator::{Check, Operator, Status};
 
 const CHECK_EVERY: Duration = Duration::from_secs(5);
 /// Prometheus itself forgets a series that is read more rarely.
@@ -45,7 +45,7 @@ async fn check(node: NodeId, operator: &Operator) -> Result<Option<Vec<(Check, b
     if operator.map().await?.directory.nodes().all(|holder| holder != node) {
         return Ok(None);
     }
-    let status = operator.status().await?;
+    let status = Status::past_handovers(operator).await?;
     Ok(Some(Check::ALL.map(|check| (check, check.finding(&status).is_some())).into()))
 }
 

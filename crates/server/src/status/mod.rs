@@ -52,6 +52,8 @@ pub struct Summary {
     lack_of_gateways: Option<String>,
     /// Why the gateways are still taking over players from each other, if that is so.
     unfilled_gateway: Option<String>,
+    /// The clients that have been told that their streams are stalled.
+    stalled_clients: Option<u32>,
     /// The clients in the queues of logins, as the gateway that hears most of them reports it.
     logins_waiting: Option<u32>,
     directory: Quorum,
@@ -103,6 +105,8 @@ struct Gateway {
     zones: usize,
     clients: Option<u32>,
     mirrors: Option<u32>,
+    /// Those of its clients whose streams are stalled.
+    stalled: Option<u32>,
 }
 
 #[derive(Serialize)]
@@ -175,6 +179,7 @@ impl Summary {
             cut_links: status.cut_links(),
             lack_of_gateways: status.lack_of_gateways(),
             unfilled_gateway: status.unfilled_gateway.clone(),
+            stalled_clients: status.stalled_clients().map(|(stalled, _)| stalled),
             logins_waiting: status
                 .overview
                 .iter()
@@ -249,6 +254,7 @@ impl Summary {
         parts.extend(self.tick_troubles());
         parts.extend(self.migrations.text());
         parts.extend(self.troubles());
+        parts.extend(self.stalled_streams());
         parts.join("\n\n")
     }
 
@@ -268,6 +274,19 @@ impl Summary {
         let letters = self.dead_letters().map(|_| "dead letters wait".into());
         let parts: Vec<_> = failing.into_iter().chain(letters).collect();
         (!parts.is_empty()).then(|| parts.join(", and "))
+    }
+
+    fn stalled_streams(&self) -> Option<String> {
+        let count = self.stalled_clients.filter(|count| *count > 0)?;
+        let clients: u32 = self.gateways.iter().filter_map(|it| it.clients).sum();
+        let worst = self.gateways.iter().max_by_key(|it| it.stalled)?;
+        Some(format!(
+            "STALLED STREAMS: {count} of {clients} clients wait for some zone, {} of them on gateway {} at {}. If that zone \
+             runs, their gateway is still fetching it, or is behind with its feed.",
+            or_dash(worst.stalled),
+            worst.id,
+            worst.url
+        ))
     }
 
     fn queue_of_logins(&self) -> Option<String> {
@@ -418,6 +437,7 @@ fn gateway(status: &Status, id: GatewayId) -> Gateway {
         zones: status.map.regions.keys().filter(|zone| status.map.serves(id, **zone)).count(),
         clients: load.map(|load| load.clients),
         mirrors: load.map(|load| load.mirrors),
+        stalled: load.and(status.stalls.as_ref()).map(|stalls| stalls.get(&id).copied().unwrap_or(0)),
     }
 }
 

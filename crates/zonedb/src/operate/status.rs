@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use std::io::Write;
+use zonedb_operator::Status;
 use zonedb_server::access::Access;
 use zonedb_server::printing::json_line;
 use zonedb_server::status::Summary;
@@ -12,7 +13,7 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     /// Fail unless every group has its writer and all its replicas, is committing, and is where it should be, no link is cut,
-    /// most gateways are running, and no migration has failed.
+    /// most gateways are running, few streams are stalled, and no migration has failed.
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -20,7 +21,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status = super::reach(&args.access).await?.status().await?;
+    let status = Status::past_handovers(&super::reach(&args.access).await?).await?;
     let summary = Summary::of(&status);
     let text = if args.json { json_line(serde_json::to_string(&summary)?) } else { summary.text() };
     _ = writeln!(std::io::stdout(), "{text}");

@@ -56,7 +56,7 @@ impl Console {
 
     async fn status(&self) -> Result<Status, Failure> {
         self.map().await?;
-        self.operator().status().await.map_err(unavailable)
+        Status::past_handovers(self.operator()).await.map_err(unavailable)
     }
 }
 
