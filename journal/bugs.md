@@ -599,6 +599,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trails-9](bugs/trails-9-messages-starve-a-migration.md) | A steady backlog of messages keeps a zone from migrating its rows | fixed |
 | [walls-6](bugs/walls-6-waiting-timers-stop-a-node.md) | Many timers that wait stop their whole node for seconds | fixed |
 | [walls-7](bugs/walls-7-throttled-timers-take-a-node.md) | A throttled handler with many timers takes its node's whole thread | fixed |
+| [x-idle-nodes-fill-the-window](bugs/x-idle-nodes-fill-the-window.md) | Two nodes that answer and send no snapshot hold up the snapshots of all others | fixed |
+| [x-teleports-outlast-a-recovery](bugs/x-teleports-outlast-a-recovery.md) | Players who teleport during a recovery stay stalled for a minute | fixed |
 | [x-slow-catch-up](bugs/x-slow-catch-up.md) | Clients catch up more slowly after an overload than their test allows | fixed |
 | [chimes-1](bugs/chimes-1-outage-ends-a-tick-for-good.md) | One outage ends a correct tick for good | fixed |
 | [chimes-2](bugs/chimes-2-old-writer-stops-senders.md) | The new dead letters make a writer of release 0.5 stop their senders | fixed |
@@ -833,8 +835,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [sockets-10](bugs/sockets-10-jwt-expires-twice-in-the-queue.md) | A newcomer whose JWT expires twice in the queue of logins is refused for good | fixed |
 | [sockets-14](bugs/sockets-14-q-row-filter-and-rust-clients-of-0-4.md) | A filter with `q.row()` locks out Rust clients of 0.4, which the changelog does not say | fixed |
 | [sockets-15](bugs/sockets-15-resuming-guest-waits-behind-newcomers.md) | A guest who resumes at a full world waits behind the newcomers' hellos | fixed |
-| [tide-1](bugs/tide-1-emptied-node-keeps-its-weight.md) | A node that was emptied while it was slow is given no busy zone again | open |
-| [tide-3](bugs/tide-3-check-misses-gateways-that-are-back.md) | `status --check` misses gateways that are back | open |
+| [x-status-at-full-size](bugs/x-status-at-full-size.md) | `zonedb status` is silent about stalled players, and reports trouble in calm play | fixed |
+| [x-resets-after-a-power-cut](bugs/x-resets-after-a-power-cut.md) | Clients that resume after a power cut are reset, well within the retention | partly fixed |
+| [tide-1](bugs/tide-1-emptied-node-keeps-its-weight.md) | A node that was emptied while it was slow is given no busy zone again | fixed |
+| [tide-3](bugs/tide-3-check-misses-gateways-that-are-back.md) | `status --check` misses gateways that are back | fixed |
 | [trails-1](bugs/trails-1-emptied-gateway-keeps-its-walking-players.md) | A lagging gateway that the directory has emptied keeps its walking players for good | fixed |
 | [trails-11](bugs/trails-11-queued-calls-get-players-refused.md) | The calls of clients in the queue of logins get a player's calls refused | fixed |
 | [trails-2](bugs/trails-2-one-crossing-doubles-every-later-call.md) | After one border crossing, every later call of a player takes over twice as long | fixed |
@@ -1158,7 +1162,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [replication-2572](bugs/replication-2572-slow-disks-elect-no-writer.md) | If all disks of the directory or of an idle shard turn slow, it can be left without a writer | fixed |
 | [edges-2620](bugs/edges-2620-client-does-not-catch-up-in-one-seed.md) | In one simulated run, a client had not caught up 28 s after the last fault | open |
 | [edges-3000](bugs/edges-3000-slow-edge-keeps-its-clients.md) | An edge on a slow host keeps all its clients | fixed |
-| [regions-2](bugs/regions-2-new-writer-forgets-a-share.md) | The directory's next writer forgets a share that has just been lowered | open |
+| [regions-2](bugs/regions-2-new-writer-forgets-a-share.md) | The directory's next writer forgets a share that has just been lowered | fixed |
 | [checks-2621](bugs/checks-2621-old-connection-is-closed-before-its-kick.md) | The test of a kick failed if the higher connection closed the lower first | fixed |
 | [replication-2630](bugs/replication-2630-absent-founder-counts-as-a-lost-disk.md) | A shard waits after one bad disk, if one of its founders has yet to start | fixed |
 | [replication-2790](bugs/replication-2790-stop-outlives-its-witness.md) | After a slow shutdown, one lost or moved folder needs an operator | open |

@@ -70,6 +70,11 @@ The threads were 100% busy until their queues were gone, so the window was not t
 | 5,400 of 9,500 mirrors were of far zones, each for a few clients, and they shared one queue with the threads' own | Far zones go last |
 | Regions were inherited in the order of ids. Three slow hosts that had carried 12,000 to 14,000 players got 26,000 to 28,000, and held the tail | Each goes to the same thread at the same address |
 
+## In the simulator
+
+`--focus blackout` gives each gateway one intake for all its nodes, in which a snapshot takes 100 ms. It cuts the power of all servers of a world of 108 zones, and starts the directory last.
+A seed fails if a stream is still stalled 18 s later, or two snapshots were sent for each mirror that is kept. With the old rules planted (`FetchAllAtOnce`), all three seeds of its test fail.
+
 ## What it costs
 
 - If every gateway restarts at once in a world with regions, the streams of a thread with over 32 clients wait for the directory. With a running directory that is about 3 s from a crash, since it must first find the old ones silent, and up to 10 s more if fewer come back than there were.

@@ -120,7 +120,7 @@ pub enum Message {
     GatewayLoading(GatewayId),
     /// From a gateway's thread to the writer of these zones. Another replica passes it on once. It takes cluster version 4.
     Watchers(Vec<Watchers>),
-    /// Goes the same way, before a `GatewayReport` whose thread has told so many clients that their streams are stalled. It takes
+    /// Goes as `GatewayLoading` does, if the thread has told any clients that their streams are stalled: how many. It takes
     /// cluster version 4.
     GatewayStalls(GatewayId, u32),
     /// From the directory's writer, before each `ReportTaken` for a while after it has given every gateway a new lease: how long

@@ -12,6 +12,7 @@ use crate::edges::Edges;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::map::{Map, PLAN_AWAITED_FOR};
+use zonedb_model::planted::Bug;
 use zonedb_model::{GatewayId, Moment, ShardId, rare};
 
 /// Every gateway that hears the nodes has a new map this long after the first has it.
@@ -54,7 +55,7 @@ impl FirstPlan {
 
     /// Whether no zone may be fetched now.
     pub fn holds_fetches(&self) -> bool {
-        matches!(self, Self::Awaited(Wait { holds_fetches: true, .. }))
+        matches!(self, Self::Awaited(Wait { holds_fetches: true, .. })) && !Bug::FetchAllAtOnce.is_planted()
     }
 
     /// Call it often, and after an edge has said which gateways it can use. Returns a zone that is to be asked to commit.

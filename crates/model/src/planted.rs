@@ -84,6 +84,8 @@ pub enum Bug {
     HandOverToLateGateways,
     /// A writer takes any number of calls, however late its zone's watchers are.
     WritersIgnoreWatchers,
+    /// A gateway asks for all its feed snapshots at once, without a plan, and begins again those that are slow to come.
+    FetchAllAtOnce,
     /// One timer in twenty is dropped when it is due, without running its handler.
     SkipOneTimerInTwenty,
     /// A row arrives in a shard without its timers.

@@ -65,10 +65,10 @@ impl Sim {
         config.late_after = scenario.short_late_after.unwrap_or(config.late_after);
         if scenario.has_slow_hosts {
             crate::slow_hosts::SlowHosts::configure(&mut config);
-        } else {
+        } else if !scenario.has_blackout {
             crate::cpu::shrink_budgets(&mut config);
         }
-        if !(scenario.has_groups || scenario.has_slow_hosts) {
+        if !(scenario.has_groups || scenario.is_scale_model()) {
             crate::cpu::shrink_shares(&mut config);
         }
         let thread = |thread| {

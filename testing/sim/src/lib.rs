@@ -18,6 +18,7 @@ mod agenda;
 mod ambush;
 mod auditor;
 mod backup;
+mod blackout;
 mod bot;
 mod bulk;
 mod campaign;

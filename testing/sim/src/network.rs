@@ -9,7 +9,7 @@ use crate::sim::Sim;
 use std::time::Duration;
 use zonedb_format::detour::{Content, Detour};
 use zonedb_format::edge::EdgeMessage;
-use zonedb_format::feed::FeedEvent;
+use zonedb_format::feed::{FeedEvent, Part};
 use zonedb_format::replication::{Item, ReplicaMessage, sift};
 use zonedb_format::{Message, Peer};
 use zonedb_model::{EdgeId, FastMap, GatewayId, Moment, NodeId, ShardId};
@@ -40,6 +40,10 @@ pub struct Network {
     pub entries_lost_until: FastMap<Host, Moment>,
     pub maps_held_until: FastMap<Host, Moment>,
     pub copies_held_until: FastMap<Host, Moment>,
+    /// How many feed snapshots have been sent to gateways.
+    pub feed_snapshots: u64,
+    /// When each gateway process will have taken in all the feed snapshots that it has been sent.
+    pub intakes: FastMap<Peer, Moment>,
 }
 
 /// One way.
@@ -100,6 +104,17 @@ impl Network {
     pub fn troubled_until(&self, edge: Host, gateway: Host) -> Moment {
         let links = [(edge, gateway), (gateway, edge)].into_iter().filter_map(|link| self.links.get(&link));
         links.map(|link| link.troubled_until).fold(self.weather_until.max(self.edge_weather.0), Moment::max)
+    }
+
+    /// Returns when a gateway has taken in a node's message that reaches it at `at`. All its links share one intake.
+    fn take_in(&mut self, gateway: Peer, at: Moment, message: &Message, snapshot_takes: Duration) -> Moment {
+        let is_snapshot = matches!(message, Message::FeedEvent(FeedEvent::Part { part: Part::End(_), .. }));
+        self.feed_snapshots += u64::from(is_snapshot);
+        if is_snapshot && !snapshot_takes.is_zero() {
+            let free_at = self.intakes.entry(gateway).or_default();
+            *free_at = at.max(*free_at) + snapshot_takes;
+        }
+        self.intakes.get(&gateway).map_or(at, |free_at| at.max(*free_at))
     }
 
     /// The faults that pick on one kind of message. Returns when the message comes, and what is left of it.
@@ -216,6 +231,14 @@ impl Sim {
         } else {
             at = at.max(link.last_arrival);
             link.last_arrival = at;
+        }
+        if let (Host::Node(_), Host::Gateway(_)) = (sender, to) {
+            at = self.network.take_in(
+                addressee,
+                at,
+                relayed.as_ref().unwrap_or(&message),
+                self.scenario.snapshot_takes,
+            );
         }
         let (at, message) = self.network.meddle(self.now, to, at, message);
         let message = Box::new(message);

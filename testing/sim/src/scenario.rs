@@ -4,6 +4,7 @@
 //! almost never line up the two or three things that a bug needs.
 
 use crate::agenda::Host;
+use crate::blackout::Blackout;
 use crate::bot::Deed;
 use crate::bulk::Bulk;
 use crate::clocks::{ClockModel, TIME_ERROR_MAX};
@@ -74,6 +75,8 @@ pub enum Focus {
     Crowds,
     /// Eight busy gateways share a world with regions, and three of their hosts slow down. No seed draws this.
     SlowHosts,
+    /// All servers of a world with regions lose power, and its gateways take long over each feed snapshot. No seed draws this.
+    Blackout,
     /// No node relays for another, so a cut link stays cut for as long as its fault lasts. No seed draws this.
     NoDetours,
     /// Servers go to the next release and back, and the operator finalizes the upgrade as soon as it can. No seed draws this.
@@ -157,6 +160,9 @@ pub struct Scenario {
     /// While faults strike, the nodes say that they are full for most of the time.
     pub has_full_nodes: bool,
     pub has_slow_hosts: bool,
+    pub has_blackout: bool,
+    /// How long a gateway takes over each feed snapshot. It takes in nothing else from any node meanwhile.
+    pub snapshot_takes: Duration,
     pub loses_detours: bool,
     /// Its servers run two releases.
     pub upgrades: bool,
@@ -256,6 +262,8 @@ impl Scenario {
             short_late_after: (focus == Some(Focus::Shedding)).then_some(millis(300)),
             has_full_nodes: focus == Some(Focus::Logins),
             has_slow_hosts: false,
+            has_blackout: false,
+            snapshot_takes: Duration::ZERO,
             loses_detours: focus == Some(Focus::NoDetours),
             upgrades: focus == Some(Focus::Upgrade),
             has_subjects: false,
@@ -394,6 +402,7 @@ impl Scenario {
             Focus::Leases => return self.into_episode(Episode::draw(dice)),
             Focus::Clocks => return self.into_clock_faults(dice),
             Focus::SlowHosts => return SlowHosts::scenario(self),
+            Focus::Blackout => return Blackout::scenario(self),
             Focus::LongOutage => return self.into_long_outage(),
             Focus::Backup => self.faults.push((Kind::Publish, all_faults / 20 + 1)),
             Focus::Kicks => self.deeds.push((Deed::Expel, 1)),
@@ -640,6 +649,12 @@ impl Scenario {
     /// How many players have clients.
     pub fn players(&self) -> usize {
         self.clients - self.extra_sessions
+    }
+
+    /// Whether its few players stand for those of a large world. They watch their surroundings, and each gateway has one
+    /// thread with the usual budgets.
+    pub fn is_scale_model(&self) -> bool {
+        self.has_slow_hosts || self.has_blackout
     }
 
     pub fn nodes_on(&self, machine: usize) -> Vec<usize> {

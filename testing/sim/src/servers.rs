@@ -115,7 +115,7 @@ impl Sim {
         let (bits, mut process) = (self.dice.bits(), std::mem::take(self.process(host)));
         process.start(&mut self.dice);
         // A process's threads take their turns together here, so a busy one would hold up the others.
-        let count = if self.scenario.has_slow_hosts { 1 } else { 1 + (bits % 3) as usize };
+        let count = if self.scenario.is_scale_model() { 1 } else { 1 + (bits % 3) as usize };
         let (id, now) = (bits >> 24, process.steady(self.now));
         let (threads, hub) = match host {
             Host::Gateway(_) => self.new_gateway(host, id, count, now),

@@ -4,6 +4,7 @@ use crate::absences::Absences;
 use crate::agenda::{Agenda, Event, Host};
 use crate::auditor::Auditor;
 use crate::backup::{AGENT, SimBackup};
+use crate::blackout::Blackout;
 use crate::clients::Client;
 use crate::clocks::{STILL_MAX, Stillness};
 use crate::dice::{Dice, millis};
@@ -97,6 +98,7 @@ pub struct Sim {
     pub parting: Option<Parting>,
     pub absences: Absences,
     pub slow_hosts: SlowHosts,
+    pub blackout: Blackout,
     /// The version of the newest game that any gateway has had, even one that has since stopped.
     pub newest_game: u64,
     /// The end of the latest fault that has made a gateway or an edge too slow for its work.
@@ -202,6 +204,7 @@ impl Sim {
             parting: None,
             absences: Absences::default(),
             slow_hosts: SlowHosts::default(),
+            blackout: Blackout::default(),
             newest_game: 1,
             overloaded_until: None,
             faults: 0,
@@ -352,6 +355,7 @@ impl Sim {
                 self.look_after_harm();
                 self.look_after_clocks();
                 SlowHosts::tend(self);
+                Blackout::tend(self);
                 self.check_silences();
                 self.advance_phase();
             }

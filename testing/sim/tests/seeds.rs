@@ -169,6 +169,16 @@ fn slow_hosts_make_a_busy_cluster_collapse_only_if_edges_and_gateways_move_clien
     assert!(summary.failures.values().any(|why| why.contains("collapsed")), "{:#?}", summary.failures);
 }
 
+/// peak-1.
+#[test]
+fn a_blackout_ends_in_a_storm_only_if_gateways_fetch_all_at_once() {
+    let (focus, seeds) = (Some(Focus::Blackout), [1, 2, 3]);
+    all_pass_with(focus, &seeds);
+    let options = Options { planted: Some(Bug::FetchAllAtOnce), focus, ..Options::default() };
+    let summary = run_seeds(&seeds, threads(), options, |_| ControlFlow::Continue(()));
+    assert_eq!(summary.failures.values().filter(|why| why.contains("storm")).count(), 3, "{summary}");
+}
+
 /// stress-6.
 #[test]
 fn gateways_that_shed_and_reset_late_streams_keep_every_promise() {

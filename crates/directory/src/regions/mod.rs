@@ -107,6 +107,8 @@ impl Surveyor {
     }
 
     /// Whether gateways run, and none of them has a region. They wait for one only while new maps keep coming.
+    ///
+    /// A new writer that has yet to hear any must assume so, since the zones may commit again before their first reports come.
     pub fn owes_plan(now: Moment, map: &Map, news: &News) -> bool {
         let mut serving = news
             .gateways()
@@ -115,7 +117,7 @@ impl Surveyor {
         let named = owners_in(&map.regions);
         !map.is_small()
             && named.len() > 1
-            && serving.peek().is_some()
+            && (serving.peek().is_some() || now - news.listening_since <= SILENT_AFTER)
             && serving.all(|it| !named.contains(&it.id))
     }
 

@@ -41,6 +41,22 @@ fn after_a_power_cut_one_plan_gives_every_zone_to_a_gateway_that_keeps_it() {
     assert_eq!(handed_over(&mut stage, 30), 0.0);
 }
 
+/// Bug x-resets-after-a-power-cut. Gateways that saw a zone commit, and no new map, began to fetch the whole world.
+#[test]
+fn a_new_writer_is_seen_to_be_at_work_before_it_has_heard_any_gateway() {
+    let mut stage = at_play();
+    stage.gateways.clear();
+    stage.clients.clear();
+    stage.fail_over();
+    let growth = [0, 0, 1, 2].map(|before| {
+        stage.run(before);
+        let version = stage.map().version;
+        stage.run(1);
+        stage.map().version - version
+    });
+    assert_eq!(growth, [2, 2, 0, 0]);
+}
+
 #[test]
 fn the_first_gateways_to_start_do_not_get_the_whole_world() {
     let mut stage = at_play();

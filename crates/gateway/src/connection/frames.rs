@@ -665,9 +665,7 @@ impl Connection {
             revisited.into_iter().for_each(|(shard, feed_filter)| feeds.keep(now, shard, feed_filter));
         }
         if !self.steering.is_leaving(now) {
-            self.stream
-                .zones_ahead(&grid)
-                .for_each(|shard| feeds.want(cx, Want { shard, since: None, feed_filter: FeedFilter::ALL }));
+            self.stream.zones_ahead(&grid).for_each(|shard| feeds.want_ahead(cx, shard));
         }
     }
 

@@ -45,14 +45,17 @@ pub struct Lateness {
 enum Phase {
     Live,
     CatchingUp,
+    /// Another gateway has sent it here, and it is not yet known how far behind it has come.
+    Sent,
     /// It has been reset for being late, and has yet to get its snapshots.
     Reset,
 }
 
 impl Lateness {
     /// A client that has been handed over has no more time to lose than its neighbours, or each move would give it more.
+    /// But no gateway hands over a costly backlog. A client that brings one is resuming, and has only been shown the way.
     pub fn new(now: Moment, is_redirected: bool) -> Self {
-        Self { phase: if is_redirected { Phase::Live } else { Phase::CatchingUp }, ..Self::catching_up(now) }
+        Self { phase: if is_redirected { Phase::Sent } else { Phase::CatchingUp }, ..Self::catching_up(now) }
     }
 
     /// Whether the stream has been reset for being late, and has yet to get its snapshots.
@@ -76,7 +79,7 @@ impl Connection {
     /// Its frames must stop, for its edge's link or else for its own socket. That may be over before the next check.
     pub fn on_blocked(&mut self, by: Blocker) {
         self.state.block(by);
-        if by == Blocker::Socket && self.lateness.phase == Phase::Live {
+        if by == Blocker::Socket && matches!(self.lateness.phase, Phase::Live | Phase::Sent) {
             self.lateness.phase = Phase::CatchingUp;
         }
     }
@@ -128,6 +131,10 @@ impl Connection {
             self.lateness.excused = Duration::MAX;
             return false;
         };
+        if self.lateness.phase == Phase::Sent {
+            let is_resuming = self.has_costly_backlog(cx, feeds);
+            self.lateness.phase = if is_resuming { Phase::CatchingUp } else { Phase::Live };
+        }
         if self.state.blocker() == Some(Blocker::Socket) || self.is_stalled() {
             self.lateness = Lateness::catching_up(cx.now);
             return false;

@@ -42,6 +42,7 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// The most messages that are set aside while such a client waits for its answers.
 const HELD_MESSAGES_MAX: usize = 64;
 
+#[cfg_attr(test, derive(Default))]
 pub struct Steering {
     /// It has had no result here yet.
     may_bounce: bool,
@@ -97,7 +98,9 @@ impl Steering {
     fn stays_away(&self, cx: &Context, edge: EdgeId, zone: Option<ShardId>, to: &Farewell) -> bool {
         let Farewell::HandOver(Ok(other)) = *to else { return false };
         let has_mirrors = || zone.is_some_and(|zone| cx.scheduler.has_many_in(zone) || cx.is_near(zone));
+        // A thread whose streams wait for mirrors only seems prompt, and has no time for the far mirrors of one more.
         let stays = !self.may_bounce
+            && (cx.metrics.queued_snapshots == 0 || zone.is_none() || has_mirrors())
             && cx.edges.is_better_than(cx.now, edge, other, has_mirrors)
             && !Bug::HandOverToLateGateways.is_planted();
         if stays {
@@ -294,4 +297,17 @@ fn gateway_in(
     let me = cx.config.id;
     let is_usable = |id| is_allowed(id) && (id == me || usable.binary_search(&id).is_ok());
     cx.map().choose_gateway(zone, session, usable.iter().copied().chain([me]), is_usable)
+}
+
+/// Bug x-teleports-outlast-a-recovery.
+#[test]
+fn a_thread_with_a_queue_of_snapshots_keeps_no_far_client_from_a_late_gateway() {
+    let (mut cx, edge, late) = (crate::testing::context_with_regions(), EdgeId(1), GatewayId(256));
+    cx.edges.set_late(edge, vec![(late, zonedb_edge::Lateness::Full)]);
+    let steering = Steering::default();
+    let stays = [(0, 500), (1, 500), (1, 100)].map(|(queued, zone)| {
+        cx.metrics.queued_snapshots = queued;
+        steering.stays_away(&cx, edge, Some(ShardId(zone)), &Farewell::HandOver(Ok(late)))
+    });
+    assert_eq!(stays, [true, false, true]);
 }

@@ -4,14 +4,11 @@ use super::*;
 use crate::effects::Effect;
 use zonedb_format::Peer;
 use zonedb_format::feed::{Outline, Part};
-use zonedb_format::map::{MapUpdate, Share};
-use zonedb_model::{GatewayId, Key, TableId};
+use zonedb_model::{Key, Point, Rect, Stamp, TableId};
 
 const CALM: Duration = Duration::from_millis(72);
 const SLOW: Duration = Duration::from_millis(400);
 
-/// A row of 1,000 zones, whose writers are nodes 1, 2 and 3 in turn. The thread serves the first 100, and is the standby
-/// of the next 100.
 struct Rig {
     cx: Context,
     feeds: Feeds,
@@ -21,18 +18,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let mut cx = crate::testing::context();
-        let (mut map, me) = (cx.map().clone(), cx.config.id);
-        (map.version, map.world.grid.columns) = (2, 1000);
-        map.placements = vec![map.placements[0].clone(); 1000];
-        for zone in 0..1000 {
-            map.placements[usize::from(zone)].writer = NodeId((1 + zone % 3).into());
-            let owner = Share { gateway: if zone < 100 { me } else { GatewayId(256) }, weight: 1 };
-            let standby = (100..200).contains(&zone).then_some(Share::standby(me));
-            map.regions.insert(ShardId(zone), [owner].into_iter().chain(standby).collect());
-        }
-        cx = Context::new(cx.config, cx.now);
-        assert!(cx.cluster.on_map(MapUpdate::Whole(map.into())));
+        let cx = crate::testing::context_with_regions();
         Self { feeds: Feeds::new(cx.map().world.clone()), cx, asked: Vec::new() }
     }
 
@@ -113,6 +99,31 @@ fn tries_at_silent_nodes_take_no_room_from_the_others() {
     assert_eq!(rig.asked.last().map(|(node, _)| *node), Some(NodeId(3)));
 }
 
+/// Bug x-idle-nodes-fill-the-window.
+#[test]
+fn nodes_that_answer_and_send_no_snapshot_hold_up_no_other() {
+    let mut rig = Rig::new();
+    rig.want([0, 3, 1, 4], FeedFilter::ALL);
+    for _ in 0..3 * 20 {
+        rig.upkeep(CALM);
+        rig.want(0..90, FeedFilter::ALL);
+    }
+    assert_eq!(rig.asked.iter().filter(|(node, _)| *node == NodeId(3)).count(), 2);
+    rig.answer(None);
+    assert_eq!((rig.mirrored(0..90), rig.cx.metrics.feed_snapshots_begun), (90, 90));
+}
+
+#[test]
+fn a_thread_whose_nodes_all_send_nothing_asks_for_only_a_few_windows() {
+    let mut rig = Rig::new();
+    (0..90).for_each(|zone| rig.cx.cluster.learn_writer(ShardId(zone), NodeId(zone.into())));
+    for _ in 0..20 * 20 {
+        rig.want(0..90, FeedFilter::ALL);
+        rig.upkeep(CALM);
+    }
+    assert_eq!(rig.asked.len(), 16);
+}
+
 /// Bug peak-1. The thread's input is seconds behind, so it hears nothing of its feeds, though their nodes answer pings.
 #[test]
 fn snapshots_that_are_long_on_the_way_are_begun_only_once() {
@@ -177,6 +188,78 @@ fn mirrors_of_single_rows_count_for_less() {
 fn a_slow_thread_makes_far_mirrors_beyond_its_budget_slowly_but_surely() {
     let counts = Rig::new().watch(300..556, SLOW, 28 * 20);
     assert_eq!([counts[0], counts[19], counts[20], counts[27 * 20]], [40, 40, 48, 256]);
+}
+
+impl Rig {
+    /// A stream has followed its player into these zones at this stamp.
+    fn reach(&mut self, zones: impl IntoIterator<Item = u16>, stamp: u64) {
+        for shard in zones.into_iter().map(ShardId) {
+            let since = Some(Since::Stamp(Stamp(stamp)));
+            self.feeds.want(&mut self.cx, Want { shard, since, feed_filter: FeedFilter::ALL });
+        }
+        self.take_requests();
+    }
+}
+
+/// Bug x-teleports-outlast-a-recovery. Eight a second were fewer than calm play needs.
+#[test]
+fn a_slow_thread_fetches_the_zones_that_its_streams_have_reached_as_fast_as_they_come_within_a_bound() {
+    let mut rig = Rig::new();
+    rig.upkeep(SLOW);
+    rig.reach(300..900, 5);
+    rig.answer(None);
+    assert_eq!(rig.mirrored(300..900), 6 * 32 + 8);
+}
+
+/// Bug x-teleports-outlast-a-recovery. A stream went to the back of the queue for each zone, and held the others meanwhile.
+#[test]
+fn the_stream_that_is_furthest_behind_gets_its_next_zone_first() {
+    let mut rig = Rig::new();
+    (0..20).for_each(|stream| rig.reach([300 + stream], 100 + u64::from(stream)));
+    rig.want([500], FeedFilter::ALL);
+    rig.reach([600], 100);
+    rig.reach([315], 101);
+    let order = Vec::from_iter(rig.feeds.fetches.waiting.iter().map(|(_, shard)| shard.0));
+    assert!(order.starts_with(&[600, 315, 304]) && order.ends_with(&[319, 500]), "{order:?}");
+}
+
+/// Bug x-teleports-outlast-a-recovery. The directory took such threads for slow, and moved their zones.
+#[test]
+fn a_thread_with_a_backlog_of_teleports_is_loading() {
+    let mut rig = Rig::new();
+    rig.want(300..400, FeedFilter::ALL);
+    let is_loading = [400..410, 410..420].map(|zones| {
+        rig.reach(zones, 5);
+        rig.upkeep(CALM);
+        rig.feeds.has_had_long_queue
+    });
+    assert_eq!(is_loading, [false, true]);
+}
+
+/// Bug x-teleports-outlast-a-recovery. A walk beyond the window takes a second snapshot, of the whole zone.
+#[test]
+fn a_stream_that_is_further_behind_gets_a_wider_window() {
+    let mut rig = Rig::new();
+    rig.feeds.present = Stamp(100_000_000);
+    let zone_mm = rig.feeds.world.grid.zone_mm;
+    let window = |radius| FeedFilter::of_window([TableId(0)], Rect::around(Point { x: 0, y: 0 }, radius));
+    let has_wider = [(300, 99_000_000), (301, 80_000_000)].map(|(zone, stamp)| {
+        let want =
+            Want { shard: ShardId(zone), since: Some(Since::Stamp(Stamp(stamp))), feed_filter: window(0) };
+        rig.feeds.want(&mut rig.cx, want);
+        rig.feeds.has_asked_for(&Want { feed_filter: window(zone_mm / 8), ..want })
+    });
+    assert_eq!(has_wider, [false, true]);
+}
+
+/// Bug x-teleports-outlast-a-recovery.
+#[test]
+fn far_zones_are_fetched_ahead_of_need_only_while_nothing_waits() {
+    let mut rig = Rig::new();
+    [300, 301, 302, 303, 304, 305, 7]
+        .into_iter()
+        .for_each(|zone| rig.feeds.want_ahead(&mut rig.cx, ShardId(zone)));
+    assert_eq!(Vec::from_iter(rig.feeds.supplied.iter().map(|it| it.0)), [7, 300, 301, 302, 303, 304]);
 }
 
 #[test]

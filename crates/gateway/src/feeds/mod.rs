@@ -29,7 +29,7 @@ use crate::context::Context;
 use crate::router::{Finished, Router};
 use crate::tick::ClosingPace;
 use closing::Turn;
-use fetches::{Budgets, Fetch, Fetches};
+use fetches::{Budgets, Fetches, Strain};
 use reading::Reading;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,7 +40,7 @@ use zonedb_format::map::World;
 use zonedb_format::request::{Answer, Ask};
 use zonedb_format::{FeedFilter, Message};
 use zonedb_model::planted::Bug;
-use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId, rare};
+use zonedb_model::{Grid, Moment, NodeId, Position, RowId, ShardId, Stamp, rare};
 use zonedb_views::mirror::Mirror;
 use zonedb_views::stream::Closing;
 use zonedb_views::work::{Step, Work, time_to_apply};
@@ -61,6 +61,8 @@ const DROPPED_ONE_IN: usize = 16;
 const DROPPED_FOR_ROOM_ONE_IN: usize = 4;
 /// A thread is short of time while a round of its sweep takes this many times the longest tick.
 const STRAINED_TICKS: u32 = 3;
+/// Teleports queue up so many windows of far zones only after an outage or an overload.
+const LONG_QUEUE_WINDOWS: usize = 4;
 /// Closings, and searches that only teach the router, are asked for under this name. No connection has its slot.
 pub const ASKER: ClientId = ClientId { slot: u32::MAX - 3, serial: 0 };
 
@@ -76,9 +78,12 @@ pub struct Feeds {
     fetches: Fetches,
     /// The version of the map by which the supplies' distances were found.
     map_version: u64,
+    /// The latest stamp that any mirror had at the last upkeep.
+    present: Stamp,
     warming: Warming,
     is_short_of_memory: bool,
-    /// Since this was last cleared, a whole window of the zones that the directory has given it has had to wait.
+    /// Since this was last cleared, a whole window of the zones that the directory has given it has had to wait, or several of
+    /// zones whose past its streams need.
     pub has_had_long_queue: bool,
     /// The work of the batches that have come since the last chores.
     work_brought: Duration,
@@ -142,6 +147,7 @@ impl Feeds {
             arrivals: Default::default(),
             fetches: Fetches::default(),
             map_version: 0,
+            present: Stamp(0),
             warming: Warming::default(),
             is_short_of_memory: false,
             has_had_long_queue: false,
@@ -305,17 +311,24 @@ impl Feeds {
     }
 
     /// Starts, widens or keeps a mirror. No zone's is started while the thread awaits its first plan.
-    pub fn want(&mut self, cx: &mut Context, Want { shard, since, feed_filter }: Want) {
+    pub fn want(&mut self, cx: &mut Context, want @ Want { shard, since, feed_filter }: Want) {
         if let Some(supply) = self.supply(shard) {
             supply.keep(cx.now, feed_filter);
             supply.widen(cx, feed_filter, since);
         } else if is_held_for_plan(cx, shard) {
             return;
         } else {
-            self.supplies[usize::from(shard.0)] = Some(Box::new(Supply::new(cx, shard, feed_filter, since)));
+            self.supplies[usize::from(shard.0)] = Some(Box::new(Supply::new(cx, want, self.present)));
             self.supplied.insert(shard);
         }
         self.tend_fetch(cx, shard);
+    }
+
+    /// Wants all of a zone that a view may soon reach. Away from the region that only saves a wait, so it joins no queue.
+    pub fn want_ahead(&mut self, cx: &mut Context, shard: ShardId) {
+        if self.fetches.waiting.is_empty() || !cx.has_regions() || cx.is_near(shard) {
+            self.want(cx, Want { shard, since: None, feed_filter: FeedFilter::ALL });
+        }
     }
 
     /// Call after anything that may have begun, changed or ended a shard's fetch.
@@ -328,7 +341,7 @@ impl Feeds {
         }
     }
 
-    /// Begins the waiting fetches for which there is room, oldest first. Far zones go last, since each is for a few clients.
+    /// Begins the waiting fetches for which there is room, in order. Far zones go last, since each is for a few clients.
     fn begin_fetches(&mut self, cx: &mut Context) {
         self.begin_fetches_among(cx, |distance| distance != Distance::Far);
         self.begin_fetches_among(cx, |distance| distance == Distance::Far);
@@ -337,14 +350,14 @@ impl Feeds {
     fn begin_fetches_among(&mut self, cx: &mut Context, is_due: fn(Distance) -> bool) {
         let budgets = Budgets::of(&cx.config);
         let mut next = 0;
-        while let Some(&shard) = self.fetches.waiting.get(next)
+        while let Some(&(_, shard)) = self.fetches.waiting.get(next)
             && self.fetches.has_room(budgets, |node| cx.cluster.is_silent(node))
         {
             let supply = self.supplies[usize::from(shard.0)].as_mut().expect("it is supplied");
-            let Fetch { node, weight, .. } = supply.noted_fetch.expect("it is waiting");
+            let fetch = supply.noted_fetch.expect("it is waiting");
             let added =
-                if supply.distance == Distance::Far { weight.saturating_sub(supply.weight) } else { 0 };
-            if is_due(supply.distance) && self.fetches.admit(cx.now, budgets, node, added) {
+                if supply.distance == Distance::Far { fetch.weight.saturating_sub(supply.weight) } else { 0 };
+            if is_due(supply.distance) && self.fetches.admit(cx.now, budgets, fetch, added) {
                 supply.begin_fetch(cx);
                 note_fetch(cx, &mut self.fetches, shard, supply);
             } else {
@@ -382,10 +395,14 @@ impl Feeds {
                 self.tell(cx, from, feed, |it, cx| it.on_batch(cx, &batch))
             }
             FeedEvent::Part { feed, index, part, .. } => {
+                self.fetches.note_part(from);
                 self.tell(cx, from, feed, |it, cx| it.on_part(cx, index, part))
             }
             FeedEvent::Ended { feed, why } => self.tell(cx, from, feed, |it, cx| it.on_ended(cx, why)),
             FeedEvent::Sent(feeds) => {
+                if feeds.iter().any(|(_, sent)| sent.is_none()) {
+                    self.fetches.note_renewal(from);
+                }
                 for (feed, sent) in feeds {
                     self.tell(cx, from, feed, |it, cx| {
                         sent.into_iter().for_each(|sent| it.on_sent(cx, sent))
@@ -508,11 +525,15 @@ impl Feeds {
                 idle.push(shard);
             }
             supply.tend(cx);
+            self.present = self.present.max(supply.mirror().map_or(Stamp(0), Mirror::head_stamp));
             if is_due(shard) || supply.pinned_bytes > 0 {
                 supply.trim(now, &self.world, &mut cx.litter);
             }
             shortage.into_iter().for_each(|shortage| supply.cut(cx, shortage));
-            supply.narrow(cx, linger);
+            // That takes a snapshot, and loses the past.
+            if self.fetches.waiting.is_empty() {
+                supply.narrow(cx, linger);
+            }
             note_fetch(cx, &mut self.fetches, shard, supply);
             let was_troubled = self.is_troubled(now, shard);
             let summary = &mut self.summaries[usize::from(shard.0)];
@@ -534,11 +555,18 @@ impl Feeds {
         }
         let far = self.supplies().filter(|supply| supply.distance == Distance::Far);
         self.fetches.far_weight = far.map(|supply| supply.weight).sum();
-        let is_slow = round > STRAINED_TICKS * cx.config.longest_tick;
-        self.fetches.upkeep(now, is_slow || shortage.is_some_and(|it| it.is_acute));
+        let strain = match shortage {
+            Some(shortage) if shortage.is_acute => Strain::Memory,
+            _ if round > STRAINED_TICKS * cx.config.longest_tick => Strain::Time,
+            _ => Strain::None,
+        };
+        self.fetches.upkeep(now, strain);
         self.begin_fetches(cx);
         let queued = self.supplies().filter(|it| it.distance != Distance::Far && it.is_only_queued()).count();
-        self.has_had_long_queue |= queued >= cx.config.snapshots_at_once;
+        let fetches = self.supplies().filter_map(Supply::fetch);
+        let pasts = fetches.filter(|it| !it.is_under_way && it.since.is_some()).count();
+        self.has_had_long_queue |= queued >= cx.config.snapshots_at_once
+            || pasts >= LONG_QUEUE_WINDOWS * cx.config.snapshots_at_once;
         self.is_short_of_memory = shortage.is_some();
         cx.metrics.history_bytes = history_bytes as u64;
         cx.metrics.queued_snapshots = self.fetches.waiting.len() as u64;

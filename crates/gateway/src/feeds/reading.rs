@@ -12,6 +12,7 @@ use std::time::Duration;
 use zonedb_format::feed::{EXPIRES_AFTER, Ending, FeedId, FeedRequest, Part, Since, Start};
 use zonedb_format::log::{Batch, Lull};
 use zonedb_format::{FeedFilter, Message};
+use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Moment, NodeId, Position, ShardId, Stamp, rare};
 use zonedb_views::mirror::{Arrival, FeedSnapshot, Mirror, Replay};
 
@@ -98,6 +99,7 @@ impl Reading {
         is_wanted.then(|| Fetch {
             node: self.node,
             weight: weight_of(self.feed_filter),
+            since: self.since,
             is_under_way: self.is_open(),
         })
     }
@@ -297,12 +299,13 @@ impl Reading {
     /// Opens a feed whose pause is over, gives up on a silent node, and goes back to the writer when it can.
     pub fn tend(&mut self, cx: &mut Context) {
         let (now, writer) = (cx.now, cx.cluster.writer(self.shard()));
+        let limit = if Bug::FetchAllAtOnce.is_planted() { TROUBLE_LASTS } else { EXPIRES_AFTER };
         match self.state {
             State::Paused { until } if now >= until => self.reopen(cx),
             State::Queued if cx.cluster.is_silent(self.node) => self.fail(cx, None),
             // A node answers each renewal, also of a feed that it has lost. So while it answers pings, the feed's news is
             // only queued, and asking again would lengthen that queue. The time limit is a last resort.
-            State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > EXPIRES_AFTER => {
+            State::Open { heard } if cx.cluster.is_silent(self.node) || now - heard > limit => {
                 self.fail(cx, None)
             }
             State::Open { .. }

@@ -16,7 +16,8 @@ use std::time::Duration;
 use zonedb_format::FeedFilter;
 use zonedb_format::feed::{FeedId, RENEW_EVERY, RETENTION_SLACK, Since};
 use zonedb_format::map::World;
-use zonedb_model::{Moment, NodeId, Position, ShardId, rare};
+use zonedb_model::{Moment, NodeId, Position, ShardId, Stamp, rare};
+use zonedb_views::Want;
 use zonedb_views::mirror::{Litter, Mirror};
 
 /// The most by which slow snapshots may hold a mirror's history beyond the retention.
@@ -30,6 +31,9 @@ const LONG_PAST: Duration = Duration::from_millis(100);
 const RECENT: Since = Since::Position(Position(u64::MAX));
 /// A view may move by this part of a zone before it leaves its window.
 const MARGINS_A_ZONE: i32 = 32;
+
+/// A stream that is behind passes more of its player's walk in one frame, so the margin grows by as much for each such span.
+const MARGIN_LASTS: Duration = Duration::from_secs(4);
 
 /// At least one of its two readings is there.
 pub struct Supply {
@@ -76,7 +80,8 @@ struct Past {
 }
 
 impl Supply {
-    pub fn new(cx: &mut Context, shard: ShardId, feed_filter: FeedFilter, since: Option<Since>) -> Self {
+    /// `present` is a stamp that other zones have lately reached.
+    pub fn new(cx: &mut Context, Want { shard, since, feed_filter }: Want, present: Stamp) -> Self {
         let (wanted, used, past) = (cx.now, (feed_filter, cx.now), Past::default());
         let mut supply = Self {
             serving: None,
@@ -98,7 +103,9 @@ impl Supply {
             noted_fetch: None,
             weight: 0,
         };
-        let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE;
+        let age = if let Some(Since::Stamp(stamp)) = since { present.0.saturating_sub(stamp.0) } else { 0 };
+        let margins = (1 + age / MARGIN_LASTS.as_micros() as u64).min(MARGINS_A_ZONE as u64);
+        let margin = cx.map().world.grid.zone_mm / MARGINS_A_ZONE * margins as i32;
         supply.ask(cx, feed_filter.with_margin(margin), since);
         supply
     }

@@ -342,7 +342,7 @@ impl Bot {
 }
 
 fn query(scenario: &Scenario, dice: &mut Dice) -> (&'static str, Cells) {
-    if scenario.has_slow_hosts {
+    if scenario.is_scale_model() {
         return ("view", Cells::numbered([Value::Float(144.0)]));
     }
     let kinds = ["player", "npc", "item", "chat"].into_iter().filter(|_| dice.chance(0.6));

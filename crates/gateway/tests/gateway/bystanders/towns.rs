@@ -92,6 +92,22 @@ fn a_hand_over_gives_a_stream_no_more_time_to_lose_than_its_neighbours_have() {
     assert_eq!([false, true].map(cut), [0, 1]);
 }
 
+/// Bug x-resets-after-a-power-cut.
+#[test]
+fn a_client_that_is_sent_on_as_it_resumes_after_an_outage_has_the_time_of_any_resume() {
+    let mut world = World::of(Layout { crowd: 1, bystanders: 0, ..TOWN }, 1, |_| {});
+    world.rig.gateway.on_blocked(ConnectionId(0));
+    world.play(10, TOWNS_STEP);
+    world.rig.are_redirected = true;
+    world.resume(0);
+    world.rig.gateway.on_edge_input(world.rig.now, Input::AwaitsLink(ConnectionId(0)));
+    let cuts = [7, 26].map(|seconds| {
+        world.play(seconds, TOWNS_STEP);
+        world.rig.gateway.metrics().late_streams
+    });
+    assert_eq!(cuts, [0, 1]);
+}
+
 #[test]
 fn a_stream_that_has_been_reset_for_being_late_is_still_reported_in_its_zone() {
     let mut world = world_with_a_late_resume(true);
