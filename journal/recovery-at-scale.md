@@ -37,3 +37,10 @@ In the first run the gateways' threads were fully busy while streams stalled. Re
 - The workload allows no reset, and there were 417. We did not trace them.
 - The p99 misses its bounds in every window, also before the faults.
 - The world has not been run at its full size.
+
+## The questions at full size
+
+1. With 400,000 players and the faster gateways, are all served again within 45 s of the servers' start, and why are streams reset?
+2. Does the rolling restart then reset a stream or fail a call? Do the other racks' players keep their frames while the directory's rack is cut off?
+3. What does `zonedb status` say meanwhile?
+4. Does a backup keep up with that world, and do `verify` and a restore work on it?
