@@ -133,6 +133,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [tally-3](bugs/tally-3-upgrade-forbids-rightful-players.md) | During the upgrade, new gateways forbade rightful players | fixed |
+| [tally-2](bugs/tally-2-cursor-of-64-bytes-crosses-releases.md) | A cursor of 64 bytes resumed on the other release with a wrong result | fixed |
 | [wires-5](bugs/wires-5-dev-shares-before-it-publishes.md) | `zonedb dev` migrated shared rows that were already new | fixed |
 | [wires-4](bugs/wires-4-package-catches-the-sandboxs-error.md) | A package caught the sandbox's own error, and took its fallback | fixed |
 | [plugs-7](bugs/plugs-7-default-sees-a-copy-of-a-parameter.md) | A default and its function's body saw different copies of a parameter | fixed |
@@ -617,6 +619,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [flint-1](bugs/flint-1-rotation-resets-an-idle-client.md) | A rotation of the signing secret reset an idle client | fixed |
+| [tally-1](bugs/tally-1-node-asks-itself.md) | A node asked itself for the shared tables | fixed |
 | [logins-1](bugs/logins-1-quiet-token-is-queued.md) | A player who watches only quiet shards is queued like a newcomer | open |
 | [logins-3](bugs/logins-3-call-waits-in-silence.md) | `zonedb call` waited in the queue of logins without a word | fixed |
 | [final-1](bugs/final-1-paused-gateway-refuses-a-new-role.md) | A gateway that has missed a publish refuses a role that the publish has allowed | fixed |

@@ -24,6 +24,8 @@ Likewise, the client counts as lacking a version of the shared tables if it stil
 With only that change, seeds 12 and 168 pass on those two commits. Seeds 959 and 1117 were traced, and not run again.
 On `3770dccc`, 4 of about 1,400 seeds of that focus failed. With this fix and [x-version-dies-with-its-node](x-version-dies-with-its-node.md), 1 of 1,400 did, which is [x-resume-is-not-told-of-its-stall](x-resume-is-not-told-of-its-stall.md).
 
+An independent tester (a model) reviewed the excuse, and feared that it covers a zone which the player reached only later. For a zone's change it cannot, since an earlier frame ends at an earlier time. The shared tables' changes have no such order, so they no longer get this excuse.
+
 ## Test
 
 Three tests in `testing/sim/tests/checks.rs` have the two excuses, and six near misses that must still break L3. They are the two whose names begin with `l3_excuses_a_frame_that_follows_promptly`, and the one between them. They were not run without the fix.

@@ -6,12 +6,15 @@
 //! A caller first claims a key for its subject, if that is hashed, and then for its account, if it has an issuer.
 //! If that key was claimed before the issuer had a name, the account must be that claim's heir.
 
+mod refusal_check;
+
 use crate::client_id::ClientId;
 use crate::connection::{EarlyBytes, is_attested};
 use crate::context::Context;
 use crate::effects::{Admitted, ConnectionId};
 use crate::router::{Finished, Router};
 use crate::service_calls::ServiceCall;
+use refusal_check::RefusalCheck;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_edge::{Dismissal, Input};
@@ -21,6 +24,7 @@ use zonedb_format::registry::{
     Account, ClaimKind, Claimant, Fingerprint, RegistryAction, RegistryRequest, Title,
 };
 use zonedb_format::request::{Answer, Ask, Outcome};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Grid, Key, Moment, RowId, ShardId};
 use zonedb_protocol::{Error, ErrorCode, Hello};
@@ -64,6 +68,7 @@ struct Waiting {
     kind: ClaimKind,
     fingerprint: Fingerprint,
     inheritance: Option<Inheritance>,
+    refusal_check: Option<RefusalCheck>,
     /// The key to try if that is another's.
     second_key: Option<Key>,
     since: Moment,
@@ -116,6 +121,9 @@ impl Waiting {
 
     fn claim(&mut self, cx: &mut Context, router: &mut Router, ticket: u32) {
         self.is_claiming = true;
+        if let Some((row, question)) = self.refusal_check.as_ref().and_then(RefusalCheck::question) {
+            return router.start(cx, ClientId { slot: SLOT, serial: ticket }, row, question);
+        }
         let title = self.account().map(|account| account.title);
         let (kind, claimed_for) = self.next_claim();
         let claim = match title {
@@ -125,6 +133,7 @@ impl Waiting {
             None | Some(Title::Any) => RegistryAction::Claim,
             Some(_) if cx.map().issuers != Issuers::Settled => RegistryAction::ClaimListed,
             Some(Title::Unawaited) => RegistryAction::Claim,
+            Some(Title::Unused) if self.refusal_check.is_some() => RegistryAction::Claim,
             Some(Title::Unused) => RegistryAction::ClaimUnused,
         };
         let (shard, key) = (cx.map().world.grid.home(self.key), kind.entry(self.key));
@@ -209,6 +218,7 @@ impl KeyClaims {
             kind,
             fingerprint,
             inheritance: None,
+            refusal_check: None,
             second_key: claimant.and_then(|claimant| claimant.second_key),
             since: now,
             is_held,
@@ -325,9 +335,15 @@ impl KeyClaims {
 
     pub fn on_finished(&mut self, cx: &mut Context, router: &mut Router, finished: &Finished) {
         let ticket = finished.client.serial;
-        let (Ask::Registry(request), Some(waiting)) = (&finished.ask, self.waiting.get_mut(&ticket)) else {
-            return;
-        };
+        let Some(waiting) = self.waiting.get_mut(&ticket) else { return };
+        if let Some(check) = waiting.refusal_check.as_mut().filter(|it| it.has_asked(finished)) {
+            return match check.is_upheld_by(finished) {
+                Some(true) => self.settle(cx, ticket, Err(may_be_anothers().into())),
+                Some(false) => waiting.claim(cx, router, ticket),
+                None => waiting.is_claiming = false,
+            };
+        }
+        let Ask::Registry(request) = &finished.ask else { return };
         let ((kind, key), found) = (ClaimKind::of_entry(request.key), recorded(finished));
         let copy = waiting.fingerprint.in_history(cx.history());
         let step = found.flatten().and_then(|owner| waiting.next_step(owner));
@@ -348,10 +364,11 @@ impl KeyClaims {
                 self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
             }
             (RegistryAction::ClaimUnused(_), Some(None)) if !waiting.is_guest => {
-                let why = "this key has a player's row, and no issuer is on record for it, so it may be another issuer's user's. The \
-                           operator must say whose it is: with --jwt-own-issuer on the gateways, with `zonedb load \
-                           --subjects FILE --issuer ISS`, or with `zonedb sole-issuer`";
-                self.settle(cx, ticket, Err(Error::new(ErrorCode::Forbidden, why).into()));
+                if cx.map().cluster_version >= ClusterVersion::FOURTH {
+                    return self.settle(cx, ticket, Err(may_be_anothers().into()));
+                }
+                waiting.refusal_check = Some(RefusalCheck::new(cx, key));
+                waiting.claim(cx, router, ticket);
             }
             (_, Some(owner))
                 if owner == Some(waiting.next_claim().1) || Bug::TakeAnothersClaim.is_planted() =>
@@ -406,6 +423,13 @@ impl KeyClaims {
         }
         self.settled.push_back(Settled { caller, key, waited: cx.now - since });
     }
+}
+
+fn may_be_anothers() -> Error {
+    let why = "this key has a player's row, and no issuer is on record for it, so it may be another issuer's user's. The \
+               operator must say whose it is: with --jwt-own-issuer on the gateways, with `zonedb load \
+               --subjects FILE --issuer ISS`, or with `zonedb sole-issuer`";
+    Error::new(ErrorCode::Forbidden, why)
 }
 
 /// What a shard's registry holds, or `None` if the request was not answered.

@@ -159,7 +159,7 @@ impl NodeContext {
 
     /// `source` has this version. The node fetches it from there, unless it has it or is fetching already.
     pub fn learn_of_shared(&mut self, source: NodeId, version: Position) {
-        let is_news = version > self.shared.wanted || self.shared.copy.is_none();
+        let is_news = source != self.me() && (version > self.shared.wanted || self.shared.copy.is_none());
         self.shared.want(version);
         if is_news && self.shared.is_behind() && self.shared.transfer.is_none() && self.needs_shared_tables()
         {

@@ -37,7 +37,6 @@ mod shard;
 mod restore;
 
 pub use admin::loads::check_timers;
-pub use admin::registry::players_tables;
 pub use limits::Limits;
 pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;

@@ -651,6 +651,22 @@ mod tests {
         assert_eq!(std::collections::BTreeSet::from(orders.map(fingerprint)).len(), orders.len());
     }
 
+    /// Bug tally-2. Release 0.5 has no such mark, so its tokens for this cursor get the result again.
+    #[test]
+    fn only_a_cursor_that_release_0_5_ties_with_longer_texts_marks_the_fingerprint() {
+        let has_mark = |bytes: usize| {
+            let game = format!(
+                r#"export const hero = table({{ id: t.key(), name: t.string() }});
+                export const all = query({{}}, (q) => q.from(hero).keys([1, 2]).orderBy("name").after("{}", 1).limit(5));"#,
+                "a".repeat(bytes)
+            );
+            let plan = plan(&compile(&game, None));
+            let selections = Vec::from_iter(plan.selections.iter().map(definition::normalized));
+            plan.meaning.bytes.len() > zonedb_model::codec::encode(&selections).len()
+        };
+        assert_eq!([63, 64].map(has_mark), [false, true]);
+    }
+
     /// Bug cuts-1.
     #[test]
     fn a_fingerprint_does_not_tell_whether_a_column_came_with_a_migration() {

@@ -678,6 +678,7 @@ impl Connection {
         self.clock.check(now, cx.time())?;
         self.keep_mirrors(cx, feeds);
         self.stream.settle_mirrored_sources(feeds);
+        self.stream.renew_seal_unless_with(&cx.token_keys);
         if self.is_stalled() {
             self.stream.put_reset_first();
         }

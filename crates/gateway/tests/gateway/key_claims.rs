@@ -4,8 +4,11 @@ use crate::rig::{Rig, goodbye};
 use crate::signing_record::Registries;
 use std::time::Duration;
 use zonedb_edge::Input;
-use zonedb_format::registry::{Account, Claimant, Fingerprint, RegistryAction, RegistryRequest, Title};
+use zonedb_format::registry::{
+    Account, Claimant, Fingerprint, RegistryAction, RegistryRequest, SOLE_ISSUER, Title,
+};
 use zonedb_format::request::{Answer, Ask, Decline, Outcome};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Key, Position, ShardId, Value};
 use zonedb_protocol::{ErrorCode, ServerMessage};
@@ -171,5 +174,41 @@ fn an_account_has_the_key_that_it_claimed_before_its_issuer_had_a_name() {
     {
         rig.account = Some(account);
         assert_eq!(world.sign_in(&mut rig), verdict);
+    }
+}
+
+/// The bug tally-3. The home refuses every unclaimed key, as release 0.5 does for one that a tree has.
+#[test]
+fn a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule() {
+    let game = r#"import { call, t, table } from "zonedb";
+        export const player = table({ id: t.key(), at: t.position() });
+        export const join = call(player, {}, () => 1);"#;
+    let schema = zonedb_script::compile(&zonedb_script::Sources::single(game), None).unwrap().schema;
+    let [old, new] = [ClusterVersion::THIRD, ClusterVersion::FOURTH];
+    for (version, has_row, has_sole_issuer, is_welcome) in [
+        (old, false, false, true),
+        (old, true, true, true),
+        (old, true, false, false),
+        (new, false, true, false),
+    ] {
+        let mut rig = Rig::new(schema.clone(), |_| {});
+        (rig.cluster_version, rig.account) = (version, Some(account(OURS)));
+        rig.publish(schema.clone());
+        rig.connect(7, None);
+        let told = rig.pass(LONG_ENOUGH, |ask| {
+            let value = match *ask {
+                Ask::Locate(_) => Value::Bool(has_row),
+                Ask::Registry(RegistryRequest { key: SOLE_ISSUER, .. }) if has_sole_issuer => {
+                    Value::Bytes([0; 16].into())
+                }
+                Ask::Registry(RegistryRequest { action: RegistryAction::Claim(owner), .. }) => {
+                    Value::Bytes(owner.0.into())
+                }
+                _ => Value::Null,
+            };
+            Ok(Answer::Done { shard: ShardId(0), position: Position(1), outcome: Outcome::Committed(value) })
+        });
+        assert_eq!(welcomed(&told), is_welcome.then_some(Key(7)), "{version:?} {has_row} {has_sole_issuer}");
+        assert_eq!(goodbye(&told), (!is_welcome).then_some(ErrorCode::Forbidden));
     }
 }

@@ -31,6 +31,17 @@ fn a_token_is_good_while_its_secret_is_listed_and_the_first_secret_seals() {
     assert!(!goes_on(&mut world, old, &[NEW]));
 }
 
+/// Bug flint-1.
+#[test]
+fn an_idle_client_gets_a_token_of_the_new_secret_before_the_old_one_is_dropped() {
+    let mut world = watching(WEST, None, &["around"]);
+    world.pass(3);
+    world.rig.gateway.set_seal_keys(&[NEW, OLD]);
+    world.pass(5);
+    let token = world.token();
+    assert!(goes_on(&mut world, token, &[NEW]));
+}
+
 /// The client also watches the east, which stops after `story`. It resumes, and ends that subscription.
 fn leave_the_east(story: impl FnOnce(&mut World)) -> World {
     let mut world = watching(WEST, None, &["around"]);

@@ -247,6 +247,26 @@ fn a_zone_runs_after_a_restart_of_all_nodes_while_the_shared_shard_stays_stopped
     result.unwrap();
 }
 
+/// Bug tally-1. An envelope between two of a node's own zones tells it of a version in this way.
+#[test]
+fn a_node_asks_another_for_the_shared_tables_and_never_itself() {
+    use zonedb_format::{Peer, shared::CopyMessage};
+    let mut story = Story::new(
+        r#"import { shared } from "zonedb"; export const price = shared({ id: t.key(), gold: t.u32() });"#,
+    );
+    restart_all_without_the_shared_shard(&mut story);
+    let [own, other] = [story.here, story.there].map(|zone| story.map.placement(zone).writer);
+    let asks = [own, other].map(|source| {
+        let news = Message::Shared(CopyMessage::Announce(Position(1)));
+        let host = &mut story.rig.hosts[own.0 as usize];
+        host.inbox.push((Peer::Node(source), news));
+        host.run(story.rig.now).iter().any(|(to, message)| {
+            *to == Peer::Node(source) && matches!(message, Message::Shared(CopyMessage::Request { .. }))
+        })
+    });
+    assert_eq!(asks, [false, true]);
+}
+
 #[test]
 fn a_row_leaves_a_zone_that_has_used_the_shared_tables_while_no_node_has_a_copy() {
     let mut story = Story::new(

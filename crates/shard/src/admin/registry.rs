@@ -8,7 +8,7 @@ use zonedb_format::registry::{ClaimKind, Fingerprint, RegistryRequest, SOLE_ISSU
 use zonedb_format::request::{Answer, Outcome};
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::schema::Schema;
-use zonedb_model::{Key, RowId, TableId, Value};
+use zonedb_model::{Key, RowId, Value};
 
 pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRequest) -> Held {
     let (key, registry) = (request.key, &tx.state.system_state.registry);
@@ -36,11 +36,6 @@ pub fn serve_registry(mut tx: Transaction, schema: &Schema, request: &RegistryRe
     tx.answer(Cause::Upkeep, outcome(new))
 }
 
-/// The tables in which the game looks for a row of the caller's key, with repeats.
-pub fn players_tables(schema: &Schema) -> impl Iterator<Item = TableId> {
-    schema.calls.iter().filter(|call| call.key.is_none()).map(|call| call.table).chain(schema.presence)
-}
-
 /// A guest can draw another key, so any row counts against it. An account cannot, and scenery may have its number. So only
 /// the players' tables count.
 fn may_be_anothers(tx: &Transaction, schema: &Schema, entry: Key) -> bool {
@@ -53,7 +48,7 @@ fn may_be_anothers(tx: &Transaction, schema: &Schema, entry: Key) -> bool {
     match kind {
         ClaimKind::Subject => schema.tables.iter().map(|table| table.id).any(has_row),
         ClaimKind::Account | ClaimKind::Heir => {
-            !tx.state.system_state.registry.contains_key(&SOLE_ISSUER) && players_tables(schema).any(has_row)
+            !tx.state.system_state.registry.contains_key(&SOLE_ISSUER) && schema.players_tables().any(has_row)
         }
     }
 }

@@ -35,6 +35,10 @@ impl Definition {
                 codec::append(&(index, &order.column, order.descending), &mut bytes);
             }
         }
+        // Release 0.5 ties such a cursor with longer texts, and so has other rows after it.
+        let rules = selections.iter().flat_map(|selection| &selection.projection.rules);
+        let cursors = rules.filter_map(|rule| rule.conditions.as_ref()?.after.as_ref());
+        bytes.extend(cursors.filter(|(_, rank)| rank.is_of_long_text()).map(|_| 1));
         Self { fingerprint: SipHasher13::new_with_key(secret).hash(&bytes), bytes: bytes.into() }
     }
 }

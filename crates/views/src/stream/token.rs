@@ -330,6 +330,11 @@ impl LiveQueries {
 }
 
 impl Stream {
+    /// Owes a frame if the client's token is sealed with other keys, which the gateways may soon no longer have.
+    pub fn renew_seal_unless_with(&mut self, keys: &TokenKeys) {
+        self.owes_frame |= self.last_seal.sealed_with.is_some_and(|id| id != keys.id);
+    }
+
     /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
     pub fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {

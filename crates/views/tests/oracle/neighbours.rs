@@ -247,12 +247,17 @@ pub fn compare_in_lockstep(kind: Kind, seed: u64, tick: Duration) -> Play {
         let next = |(shard, position): (ShardId, Position)| single.world.stamp_after(shard, position);
         parted.is_none_or(|parted| frame.end().iter().filter_map(next).all(|stamp| stamp < parted))
     };
+    let mut compared = 0;
     for (grouped, single) in grouped.clients.iter().zip(&single.clients) {
-        for (grouped, single) in grouped.frames.iter().zip(single.frames.iter().take_while(is_comparable)) {
+        let comparable = single.frames.iter().take_while(is_comparable).count();
+        assert!(grouped.frames.len() >= comparable, "seed {seed}: the groups made too few frames");
+        compared += comparable;
+        for (grouped, single) in grouped.frames.iter().zip(&single.frames[..comparable]) {
             assert_eq!(in_one_order(&grouped.frame), in_one_order(&single.frame), "seed {seed}");
         }
         assert!(grouped.frames.len() == single.frames.len() || parted.is_some(), "seed {seed}");
     }
+    assert!(compared > 0, "seed {seed}: no frame was compared");
     grouped
 }
 

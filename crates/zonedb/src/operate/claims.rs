@@ -20,7 +20,7 @@ use zonedb_model::schema::Table;
 use zonedb_model::{Grid, Key, NewRow, Phase, RowId};
 use zonedb_operator::Operator;
 use zonedb_server::gateway::{account_fingerprint, key_of_subject, nameless_fingerprint};
-use zonedb_shard::{Shard, players_tables};
+use zonedb_shard::Shard;
 
 /// In an export's folder. No table's file has this ending.
 pub const CLAIMS_FILE: &str = "claims.ndjson";
@@ -259,7 +259,7 @@ impl Claims {
         {
             return Ok(());
         }
-        let tables = &BTreeSet::from_iter(players_tables(&map.game.schema));
+        let tables = &BTreeSet::from_iter(map.game.schema.players_tables());
         let if_in_use = async |key: Key| {
             if operator.ask_registry(map, key, ClaimKind::Account, read).await?.is_none() {
                 for table in tables {

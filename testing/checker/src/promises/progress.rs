@@ -228,8 +228,9 @@ fn changes_were_prompt(step: &Step, of_shared: bool, verdict: &mut Verdict) {
         })
     });
     // Frames come in order (S1), so a zone holds up all that is behind a frame that passes it. The rest must follow promptly.
+    // Only zones' changes come in the order of time, which shows that the queries came to that zone before this change.
     let held_an_earlier_frame = |shard| {
-        let came = stream.last_passed.get(&shard).filter(|_| shard != shared);
+        let came = stream.last_passed.get(&shard).filter(|_| shard != shared && !of_shared);
         came.is_some_and(|&came| overdue < came && step.now <= came + patience)
     };
     let touches = |shard| {
