@@ -17,4 +17,4 @@ A stream's upkeep owes its client a frame if its last seal was made with other k
 
 ## Test
 
-`an_idle_client_gets_a_token_of_the_new_secret_before_the_old_one_is_dropped` in `crates/gateway/tests/gateway/seals.rs`.
+`an_idle_client_gets_a_token_of_the_new_secret_before_the_old_one_is_dropped` in `crates/gateway/tests/gateway/seals.rs`. It fails without the fix, and the tester's script now holds.

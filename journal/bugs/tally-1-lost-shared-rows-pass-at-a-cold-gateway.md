@@ -22,4 +22,4 @@ The same reading found a hang. A token whose shared position was followed only b
 
 ## Cost
 
-None.
+None. It fails without the fix, and the tester's script now holds.

@@ -17,4 +17,4 @@ A node only notes a version of which it has told itself, and its next tick asks 
 
 ## Test
 
-`a_node_asks_another_for_the_shared_tables_and_never_itself` in `crates/node/tests/node/stopped_zones.rs`.
+`a_node_asks_another_for_the_shared_tables_and_never_itself` in `crates/node/tests/node/stopped_zones.rs`. It fails without the fix, and the tester's script now holds.

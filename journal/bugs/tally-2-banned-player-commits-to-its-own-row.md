@@ -23,4 +23,4 @@ All calls go on if the hook cannot run because a row's migration fails, as the t
 
 ## Cost
 
-After a publish, each player's calls wait for a round trip to its zone, and longer if the hook is slow or waits for a row. A call to another row is refused after 1.5 s of that, since its own zone may be stopped (C8).
+After a publish, each player's calls wait for a round trip to its zone, and longer if the hook is slow or waits for a row. A call to another row is refused after 1.5 s of that, since its own zone may be stopped (C8). It fails without the fix, and the tester's script now holds.

@@ -17,4 +17,4 @@ Such a cursor adds a byte to its plan's fingerprint, so the result is sent again
 
 ## Test
 
-`only_a_cursor_that_release_0_5_ties_with_longer_texts_marks_the_fingerprint` in `crates/views/src/plan.rs`.
+`only_a_cursor_that_release_0_5_ties_with_longer_texts_marks_the_fingerprint` in `crates/views/src/plan.rs`. It fails without the fix, and the tester's script now holds.

@@ -28,4 +28,4 @@ The checker rejects a log in which a run raises a mark, and a frame that passes 
 
 ## Cost
 
-While a migration runs, the first run that changes a row is made twice. A client without partial resets is reset as a whole where a result is replaced.
+While a migration runs, the first run that changes a row is made twice. A client without partial resets is reset as a whole where a result is replaced. It fails without the fix, and the tester's script now holds.

@@ -20,4 +20,4 @@ The search and the claim are two transactions. So until `finalize`, a player's r
 
 ## Test
 
-`a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule` in `crates/gateway/tests/gateway/key_claims.rs`.
+`a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule` in `crates/gateway/tests/gateway/key_claims.rs`. It fails without the fix, and the tester's script now holds.
