@@ -23,9 +23,22 @@ Not settled. In `world.toml` gateways cost 9% more for 4% more frames. These are
 
 So no switch explains `world`, where the gap is within these runs' noise. In `capacity` the growing window seems to cost 10 ms.
 
+## What was tried
+
+One build had two changes: [a window that grows only while its edge is under 85% busy](../full-gateways-window.patch), which applies to `0bff9983`, and a tick whose ceiling rises between 62 and 82% busy, in place of 78 and 90.
+These are `tuning` builds by turns on a quiet machine of 32 cores, for 25 s each. An earlier set of three pairs had up to 45% of its time stolen, and showed nothing.
+
+| View p50 and p99, in ms | As it is | With the changes |
+|---|---|---|
+| `world.toml --gateways 9 --scale 0.8` | 49, 95 and 49, 99. A third had 56% stolen | 52, 96 and 52, 97 and 50, 93 |
+| Its gateways' µs a player-second | 318, 315 | 304, 296, 296 |
+| `capacity.toml --scale 0.62 --gateways 9 --edges 6` | 96, 211 and 81, 152 and 75, 152 | 85, 172 and 78, 149 and 83, 164 |
+
+So the window was a wrong guess from single runs. The later ceiling saves 6% of a gateway for 2 ms of the median, and leaves the p99 as it is. Neither was kept.
+
 ## A fix to try
 
-Let a window grow only as far as its gateway's round trip needs, since a full edge that is near gains nothing from it. For `world`, measure `3770dccc` in the shipped build, and spread the players of the fullest thread.
+Measure `3770dccc` in the shipped build, to tell the fixes' cost from that of the work on speed. Spread the players of the fullest thread.
 
 ## Test
 

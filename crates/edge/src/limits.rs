@@ -118,8 +118,6 @@ pub const BYTES_A_UNIT: usize = 4096;
 const EDGE_WINDOW: u32 = 1024;
 /// The window for frames grows up to this many times while no frames queue. Gateways of release 0.5 ignore the growth.
 pub const WINDOW_GROWTH_MAX: u32 = 4;
-/// The window grows only while the edge is at work for less than this share of its time.
-pub const WINDOW_GROWTH_BUSY_PERCENT: u8 = 85;
 /// Each gateway gets at least this much of that window.
 const LEAST_WINDOW: u32 = 64;
 /// Edges set a gateway's pace while all but one in so many of its clients have an edge that is at work for this share of

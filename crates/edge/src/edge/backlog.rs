@@ -5,10 +5,9 @@
 //! while a queue stands. See `journal/slow-edges.md`.
 //!
 //! A window must also cover its gateway's round trip, or both ends stand idle. So it grows beyond its usual size, but only
-//! while the queue keeps running empty and the edge has time to spare. A busy edge's queue also runs empty between two
-//! bursts, and a larger window would only make the bursts longer. See `journal/edges-pace.md`.
+//! while the queue keeps running empty. See `journal/edges-pace.md`.
 
-use crate::limits::{FRAME_WAIT_TARGET, WINDOW_GROWTH_BUSY_PERCENT, WINDOW_GROWTH_MAX};
+use crate::limits::{FRAME_WAIT_TARGET, WINDOW_GROWTH_MAX};
 use std::time::Duration;
 use zonedb_model::Moment;
 
@@ -72,10 +71,9 @@ impl Backlog {
     }
 
     /// Call it at each check.
-    pub fn check(&mut self, busy_percent: u8) -> FrameShare {
-        let has_room = busy_percent < WINDOW_GROWTH_BUSY_PERCENT;
+    pub fn check(&mut self) -> FrameShare {
         self.part = match std::mem::replace(&mut self.least_wait, self.wait) {
-            Duration::ZERO if has_room => (self.part * GROWTH).min(WINDOW_GROWTH_MAX as f32),
+            Duration::ZERO => (self.part * GROWTH).min(WINDOW_GROWTH_MAX as f32),
             wait if wait > FRAME_WAIT_TARGET => (self.part * SHRINK).clamp(PART_MIN, 1.0),
             _ if self.part > 1.0 => (self.part * SHRINK).max(1.0),
             _ => (self.part * GROWTH).min(1.0),
@@ -87,20 +85,10 @@ impl Backlog {
 #[test]
 fn least_windows_do_not_grow_and_a_standing_queue_ends_all_growth_at_once() {
     let mut backlog = Backlog::default();
-    let grown = (0..100).map(|_| backlog.check(50)).last().unwrap();
+    let grown = (0..100).map(|_| backlog.check()).last().unwrap();
     assert_eq!(grown.window(0.5, [512, 1024, 1024], &mut 0.0), 2048);
     assert_eq!(grown.window(0.01, [64, 6400, 1024], &mut 0.0), 64);
     backlog.set_wait(2 * FRAME_WAIT_TARGET);
-    backlog.check(50);
-    assert_eq!(backlog.check(50).window(0.5, [512, 1024, 1024], &mut 0.0), 512);
-}
-
-#[test]
-fn a_busy_edges_window_does_not_grow_although_its_queue_runs_empty() {
-    let mut backlog = Backlog::default();
-    let mut window_at = |busy_percent| {
-        let share = (0..100).map(|_| backlog.check(busy_percent)).last().unwrap();
-        share.window(0.5, [512, 1024, 1024], &mut 0.0)
-    };
-    assert_eq!([95, 50, 95].map(&mut window_at), [512, 2048, 512]);
+    backlog.check();
+    assert_eq!(backlog.check().window(0.5, [512, 1024, 1024], &mut 0.0), 512);
 }

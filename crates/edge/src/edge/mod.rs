@@ -556,7 +556,7 @@ impl Edge {
         let busy_percent = (self.busy * 100.0) as u8;
         self.gateways.judge(self.now, busy_percent);
         self.stranded_since = self.gateways.is_stranded().then(|| self.stranded_since.unwrap_or(self.now));
-        self.gateways.check(busy_percent, self.backlog.check(busy_percent), &mut self.effects);
+        self.gateways.check(busy_percent, self.backlog.check(), &mut self.effects);
         self.check_logins(period);
         self.shed_memory();
         self.move_unwelcomed();
