@@ -15,7 +15,7 @@ use zonedb_model::{Moment, Point, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, HEARTBEAT_EVERY, Reset, ServerMessage};
 use zonedb_views::Broken;
 use zonedb_views::stream::Stream;
-use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait};
+use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait, renew_seal};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
 
@@ -678,7 +678,7 @@ impl Connection {
         self.clock.check(now, cx.time())?;
         self.keep_mirrors(cx, feeds);
         self.stream.settle_mirrored_sources(feeds);
-        self.stream.renew_seal_unless_with(&cx.token_keys);
+        renew_seal(&mut self.stream, &cx.token_keys);
         if self.is_stalled() {
             self.stream.put_reset_first();
         }

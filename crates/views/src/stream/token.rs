@@ -329,12 +329,12 @@ impl LiveQueries {
     }
 }
 
-impl Stream {
-    /// Owes a frame if the client's token is sealed with other keys, which the gateways may soon no longer have.
-    pub fn renew_seal_unless_with(&mut self, keys: &TokenKeys) {
-        self.owes_frame |= self.last_seal.sealed_with.is_some_and(|id| id != keys.id);
-    }
+/// Has a stream owe a frame if its client's token is sealed with other keys, which the gateways may soon no longer have.
+pub fn renew_seal(stream: &mut Stream, keys: &TokenKeys) {
+    stream.owes_frame |= stream.last_seal.sealed_with.is_some_and(|id| id != keys.id);
+}
 
+impl Stream {
     /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
     pub fn seal(&mut self, request: &Request, workbench: &mut Workbench) -> Bytes {
