@@ -1,6 +1,6 @@
 # k-hidden-filter: A filter with a client's argument reveals a hidden column
 
-**Status:** partly fixed
+**Status:** fixed
 **Class:** security hole
 
 ## How it showed
@@ -13,7 +13,7 @@ A publish accepted any filter.
 
 ## Fix
 
-A publish refuses a filter on a column that one of its tables hides, if the value is an argument, or a column of a row that an argument leads to. No null argument can then switch such a filter off. Stored games load as before. [wicket-2](wicket-2-row-gives-a-hidden-column-away.md) extends the rule to `q.row()`, and says what is left.
+A publish refuses a filter on a column that one of its tables hides, if the value is an argument, or a column of a row that an argument leads to. No null argument can then switch such a filter off. Stored games load as before. [wicket-2](wicket-2-row-gives-a-hidden-column-away.md) extends the rule to `q.row()`.
 
 No mark for an intended filter is needed: the query shows the column instead. With `==`, as for an invitation's code, the client then sees only the value that it gave.
 

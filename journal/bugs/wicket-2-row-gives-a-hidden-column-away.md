@@ -1,6 +1,6 @@
 # wicket-2: A filter that reads `q.row()` gives a hidden column away
 
-**Status:** partly fixed
+**Status:** fixed
 **Class:** security hole
 
 ## How it showed
@@ -13,12 +13,8 @@ The check trusted the caller's row, and looked only at a filter's left side.
 
 ## Fix
 
-`crates/script/src/hidden_columns.rs` looks at both sides, and takes every column to be under a client's control. A hidden column may be compared only with a constant, `q.caller`, or the column of the same name in a row that no argument names. Any other column of a row that an argument or a column names must be shown, by the same select or by one for that very row. Stored games load as before, and the changelog has the step.
-
-## What is left
-
-The comparison with the column of the same name stays, since it is how a game shows "my team" without showing everybody's team. If a call lets the client set that column freely, or choose whose row is read, the client can still try values. A publish cannot tell such a call from one that guards the column, since that depends on what the call's code does. To refuse the form would leave a game of secret teams with no safe query. The manual says what to guard.
+`crates/script/src/hidden_columns.rs` looks at both sides, and takes every column to be under a client's control. Its first rule still let a hidden column be compared with the caller's column of the same name, which a call may set. [quill-4](quill-4-shown-column-of-a-row-that-is-not-shown.md) has the present rule, without that exception. Stored games load as before, and the changelog has the step.
 
 ## Test
 
-`no_row_that_a_client_controls_or_names_gives_a_hidden_column_away` in `crates/script/tests/logic/declarations.rs`. It was seen to fail without the fix. The finder's game is now refused. `no_call_lets_a_client_try_values_in_its_own_column_of_the_same_name` beside it is expected to fail.
+`no_row_that_a_client_controls_or_names_gives_a_hidden_column_away` in `crates/script/tests/logic/declarations.rs`. It was seen to fail without the fix. The finder's game is now refused.

@@ -103,6 +103,17 @@ pub struct Consent {
 
 /// The same as [`compile`], with the operator's consent to some changes.
 pub fn compile_with(sources: &Sources, previous: Option<&Game>, consent: &Consent) -> Result<Game, String> {
+    let game = compile_with_any_filters(sources, previous, consent)?;
+    hidden_columns::check(&game.schema)?;
+    Ok(game)
+}
+
+/// The same, even if a filter gives a hidden column away. Tests need that, since stored games may have such filters.
+pub fn compile_with_any_filters(
+    sources: &Sources,
+    previous: Option<&Game>,
+    consent: &Consent,
+) -> Result<Game, String> {
     let none = Game::default();
     let previous = previous.unwrap_or(&none);
     let program = Program::build(sources)?;

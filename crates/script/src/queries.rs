@@ -2,7 +2,6 @@
 
 use crate::convert::expected;
 use crate::declare::{self, Number, Purpose, Reading};
-use crate::hidden_columns;
 use serde::Deserialize;
 use zonedb_model::conditions::{Conditions, Cursor};
 use zonedb_model::order::Order;
@@ -93,9 +92,6 @@ pub(crate) fn read(
         || seen.is_empty()
     {
         return Err("a query reads one table or more, and each only once".into());
-    }
-    if reading.purpose == Purpose::Publish {
-        hidden_columns::check(&selects, &conditions, schema)?;
     }
     Ok((QueryDef { name, params: declare::by_id(params), selects }, conditions))
 }

@@ -565,9 +565,9 @@ export const latest = query({ ...box, count: t.int(1, 9) }, (q, a) =>
 export const quarry = query({ ...box, count: t.int(1, 99) }, (q, a) => q.from(rock).inside(a.min, a.max).orderBy("pad").limit(a.count));
 // IF stealth
 export const allies = query({}, (q) =>
-  q.from(player.with("at", "ver")).whereAny(["gold", "==", 1], ["guild", "==", mine(q).guild]).within(40).of(player, q.caller));
+  q.from(player.with("at", "ver", "guild")).whereAny(["gold", "==", 1], ["guild", "==", mine(q).guild]).within(40).of(player, q.caller));
 export const spy = query({}, (q) =>
-  q.from(player.with("at")).where("guild", "!=", q.row(player, mine(q).pal).guild).within(30).of(player, mine(q).pal));
+  q.from(player.with("at", "guild")).where("guild", "!=", q.row(player, mine(q).pal).guild).within(30).of(player, mine(q).pal));
 // END
 export const catalogue = query({}, (q) => q.from(ware).all());
 export const dials = query({}, (q) => q.from(dial).all());

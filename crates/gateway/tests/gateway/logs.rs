@@ -83,7 +83,10 @@ pub fn text(text: &str) -> Value {
 impl World {
     /// The client is player 1.
     pub fn new(game: &str, configure: fn(&mut Config)) -> Self {
-        let schema = zonedb_script::compile(&Sources::single(game), None).unwrap().schema;
+        let schema =
+            zonedb_script::compile_with_any_filters(&Sources::single(game), None, &Default::default())
+                .unwrap()
+                .schema;
         let mut rig = Rig::among(vec![None; ZONES], schema.clone(), configure);
         let (client, logs) = (rig.connect(1, None), vec![Log::default(); ZONES + 1]);
         let (silent, told, feeds, subscriptions) = Default::default();

@@ -28,7 +28,7 @@ const FIRST: &str = r#"import { event, migrate, query, t, table } from "zonedb";
 const MIGRATION: &str = "export const convert = migrate(letter, () => ({}));";
 
 fn compile(source: &str, previous: Option<&Game>) -> Game {
-    zonedb_script::compile(&Sources::single(source), previous).unwrap()
+    zonedb_script::compile_with_any_filters(&Sources::single(source), previous, &Default::default()).unwrap()
 }
 
 fn retyped() -> String {

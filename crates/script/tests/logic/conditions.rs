@@ -17,7 +17,7 @@ fn game(select: &str) -> Result<Game, String> {
 #[test]
 fn a_select_keeps_only_the_filters_that_every_client_can_read() {
     let select = "q.from(hero).where('name', '!=', null).where('level', 'in', args.levels).keys(1)
-        .whereAny(['level', '>', 3]).whereAny(['level', 'in', q.row(clan, 1).kin], ['name', '==', 'Al'])
+        .whereAny(['level', '>', 3]).whereAny(['level', 'in', q.row(clan, q.caller).kin], ['name', '==', 'Al'])
         .orderBy('level').after(args.level, args.key).limit(5)";
     let schema = game(select).unwrap().schema;
     let plain = schema.queries[0].selects[0].filters.iter().map(|it| (it.test, it.value.clone()));

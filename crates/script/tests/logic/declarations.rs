@@ -70,7 +70,7 @@ fn no_argument_decides_a_filter_on_a_hidden_column() {
         "(pet.with('level')).where('level', '>=', a.n)",
         "(pet.with('level')).where('pal', '==', q.caller)",
         "(pet.with('pal')).where('level', '>=', 3)",
-        "(pet.with('pal')).where('level', '==', q.row(pet, q.caller).level)",
+        "(pet.with('level')).where('level', '==', q.row(pet, q.caller).level)",
     ] {
         game(select).unwrap();
     }
@@ -78,17 +78,18 @@ fn no_argument_decides_a_filter_on_a_hidden_column() {
 
 fn game_that_hides_gold(selects: &str) -> Result<(), String> {
     let text = format!(
-        "export const pet = table({{ id: t.key(), gold: t.u8(), least: t.u8(), kin: t.list(t.u8()), pal: t.key() }});
+        "export const pet = table({{ id: t.key(), at: t.position(), gold: t.u8(), least: t.u8(), kin: t.list(t.u8()), pal: t.key() }});
         export const ware = table({{ id: t.key(), price: t.u8() }});
         export const x = query({{ who: t.key() }}, (q, a) => {{
             const [me, pets, wares] = [q.row(pet, q.caller), q.from(pet.with('pal')).keys(a.who), q.from(ware).keys(1)];
+            const [whom, around] = [q.row(pet, a.who), (key) => q.from(pet).within(9).of(pet, key)];
             return {selects};
         }});"
     );
     compile(&text, None).map(drop)
 }
 
-/// Bug wicket-2.
+/// The bugs wicket-2 and quill-4.
 #[test]
 fn no_row_that_a_client_controls_or_names_gives_a_hidden_column_away() {
     for selects in [
@@ -100,14 +101,35 @@ fn no_row_that_a_client_controls_or_names_gives_a_hidden_column_away() {
         "wares.where('price', '<=', q.row(pet, me.pal).gold)",
         "q.from(pet.with('least')).keys(q.caller).where('least', '<=', q.row(pet, a.who).gold)",
         "[wares.where('price', '<=', q.row(pet, a.who).gold), q.from(pet).keys(q.caller)]",
+        // A call may set the caller's column of the same name, or choose the row.
+        "pets.where('gold', '==', me.gold)",
+        "pets.where('gold', '==', q.row(pet, me.pal).gold)",
+        "q.from(pet.with('least')).keys(q.caller).where('least', '<=', me.gold)",
+        // The column is shown, but that row may not be.
+        "q.from(pet).keys(q.caller).where('least', '<=', whom.gold)",
+        "q.from(pet).keys(q.caller).where('gold', '==', whom.gold)",
+        "q.from(pet).keys(1).where('least', '==', q.row(pet, me.pal).gold)",
+        "wares.where('price', '<=', q.row(pet, 1).gold)",
+        "[wares.where('price', '<=', whom.gold), q.from(pet).keys(a.who).where('least', '==', 1)]",
+        "[wares.where('price', '<=', whom.gold), q.from(pet).keys(a.who).whereAny(['least', '==', 1], ['pal', '==', 1])]",
+        "[wares.where('price', '<=', whom.gold), q.from(pet).keys(a.who).only([])]",
+        "[wares.where('price', '<=', whom.gold), q.from(pet).keys(a.who).orderBy('id').limit(1)]",
+        "[wares.where('price', '<=', whom.gold), q.from(pet).keys(a.who).orderBy('id').after(9)]",
+        "[wares.where('price', '<=', whom.gold), around(a.who)]",
+        "around(a.who).where('least', '<=', whom.gold)",
+        "around(a.who).where('gold', '<', whom.gold)",
+        "around(a.who).where('gold', '<=', whom.gold).where('least', '==', 1)",
+        "around(a.who).where('gold', '<=', whom.gold).nearest(1)",
+        "around(whom.pal).where('least', '<=', q.row(pet, whom.pal).gold)",
+        "around(q.caller).where('least', '<=', q.row(pet, me.pal).gold)",
     ] {
         let error = game_that_hides_gold(selects).expect_err(selects);
         assert!(error.contains("hidden column `pet.gold`"), "{selects}: {error}");
     }
     for selects in [
-        "pets.where('gold', '==', me.gold)",
-        "pets.where('gold', '==', q.row(pet, me.pal).gold)",
-        "q.from(pet).keys(1).where('gold', 'in', q.row(pet, me.pal).kin)",
+        "q.from(pet).keys(a.who).where('gold', '==', me.gold)",
+        "around(me.pal).where('least', '==', 1).where('gold', 'in', q.row(pet, me.pal).kin).nearest(5)",
+        "around(a.who).whereAny(['least', '==', 1], ['gold', '==', whom.gold])",
         "q.from(pet.with('gold')).keys(1).where('gold', '>=', me.least)",
         "wares.where('price', '<=', me.gold)",
         "[wares.where('price', '<=', q.row(pet, a.who).gold), q.from(pet.with('gold')).keys(a.who)]",
@@ -115,16 +137,6 @@ fn no_row_that_a_client_controls_or_names_gives_a_hidden_column_away() {
     ] {
         game_that_hides_gold(selects).expect(selects);
     }
-}
-
-/// What is left of bug wicket-2.
-#[test]
-#[should_panic(expected = "the client can try each value")]
-fn no_call_lets_a_client_try_values_in_its_own_column_of_the_same_name() {
-    let game = "export const pet = table({ id: t.key(), gold: t.u8() });
-        export const pretend = call(pet, { gold: t.u8() }, (ctx, { gold }) => ctx.update(pet, ctx.key, { gold }));
-        export const x = query({}, (q) => q.from(pet.without('gold')).keys(1).where('gold', '>=', q.row(pet, q.caller).gold));";
-    assert!(compile(game, None).is_err(), "the client can try each value");
 }
 
 const PET: &str =

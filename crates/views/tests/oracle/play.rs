@@ -286,7 +286,9 @@ impl Play {
             let selects = Vec::from_iter(selects.iter().map(Select::source)).join(", ");
             source += &format!("export const q{index} = query({{}}, (q) => [{selects}]);\n");
         }
-        let game = zonedb_script::compile_with(&Sources::single(&source), None, &Consent::default()).unwrap();
+        let game =
+            zonedb_script::compile_with_any_filters(&Sources::single(&source), None, &Consent::default())
+                .unwrap();
         let world = World::new(&game, &mut random);
         Self {
             rig: gateway(&world, &mut random),
