@@ -15,6 +15,7 @@
 pub mod backup;
 pub mod checkpoint;
 pub mod command;
+pub mod connection_numbers;
 pub mod detour;
 pub mod doubt;
 pub mod edge;

@@ -12,6 +12,7 @@ use crate::txn::completing::{Failure, Obstacle};
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
 use crate::txn::transaction::Transaction;
+use zonedb_format::connection_numbers;
 use zonedb_format::request::{Decline, Outcome, Presence};
 use zonedb_format::shard::leases::{OTHER_SESSIONS, PendingKick};
 use zonedb_model::logic::Entry;
@@ -27,9 +28,10 @@ fn verdict_on(pending: &PendingKick, news: &Presence) -> Option<Result<Outcome, 
         rare!("shard: a kicked session tried to resume");
         return Some(Ok(Outcome::Rejected(pending.kick.reason.clone())));
     }
-    // Not all the sessions that it found have been recorded, so any newcomer may be one of them.
-    let may_be_kicked =
-        news.needs_admission && news.admitted.is_none() && pending.sessions.contains(&OTHER_SESSIONS);
+    // Not all the sessions that it found have been recorded, so any that has connected before may be one of them.
+    let is_returning =
+        news.needs_admission && news.admitted.is_none() && !connection_numbers::is_first(news.number);
+    let may_be_kicked = is_returning && pending.sessions.contains(&OTHER_SESSIONS);
     may_be_kicked.then_some(Err(Decline::Early))
 }
 

@@ -30,12 +30,15 @@ use crate::writer::Writer;
 use crate::writer::waits::Step;
 use zonedb_format::log::Cause;
 use zonedb_format::map::GATEWAY_TIMEOUT;
-use zonedb_format::shard::leases::{Lease, Leases, Status};
+use zonedb_format::shard::leases::{Lease, Leases, OTHER_SESSIONS, Status};
 use zonedb_format::shard::stopwatch::{Reading, Stopwatch};
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::logic::Entry;
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, GatewayId, Moment, RowId, SessionId, Timestamp, rare};
+
+/// Clients' sessions are below 2^53.
+const NO_SESSION: SessionId = SessionId(OTHER_SESSIONS.0 - 1);
 
 fn needs_review(leases: &Leases, row: RowId, review: Review) -> bool {
     leases.kick.as_ref().is_some_and(|kick| kicks::needs_review(kick, review))
@@ -100,7 +103,12 @@ fn is_over(lease: &Lease, Review { wall, gateways, .. }: Review) -> bool {
 
 /// A lease that is over, as if it had lapsed only at `wall`.
 fn renewed(lease: Lease, wall: Timestamp) -> Lease {
-    Lease { status: if lease.is_closed() { Status::Closed(wall) } else { Status::Orphaned(wall) }, ..lease }
+    match (lease.is_closed(), lease.session) {
+        // The sessions that shared it have gone, so a kick must not turn others away on their account.
+        (true, OTHER_SESSIONS) => Lease { session: NO_SESSION, status: Status::Closed(wall), ..lease },
+        (true, _) => Lease { status: Status::Closed(wall), ..lease },
+        (false, _) => Lease { status: Status::Orphaned(wall), ..lease },
+    }
 }
 
 /// Makes a loaded row's player online, as it was in the world that the row is from. Its disconnect hook may need any row, so

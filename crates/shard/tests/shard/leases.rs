@@ -268,6 +268,35 @@ fn no_kicked_session_resumes_for_ten_seconds_however_many_there_are_and_whatever
     }
 }
 
+/// The bug history-1.
+#[test]
+fn a_kick_of_more_sessions_than_a_row_records_turns_away_no_first_connection() {
+    use zonedb_format::connection_numbers::MOVE_BITS;
+    let (mut world, key) = guarded("");
+    assert!((1..=20).all(|session| is_admitted(&mut world, arrival(key, session, 1))));
+    world.call(key, "kick", &[]).unwrap();
+    let (first, moved, second) = (1 << MOVE_BITS | 1, 1 << MOVE_BITS | 2, 2 << MOVE_BITS | 1);
+    for (session, number, expected) in
+        [(1, first, false), (20, moved, false), (20, second, false), (21, first, true)]
+    {
+        assert_eq!(is_admitted(&mut world, Presence { number, ..arrival(key, session, 2) }), expected);
+    }
+}
+
+/// The bug history-1. The attempts that are turned away keep the row's last lease.
+#[test]
+fn a_kick_turns_nobody_away_for_the_sake_of_sessions_that_have_long_gone() {
+    let (mut world, key) = guarded("");
+    assert!((1..=20).all(|session| is_admitted(&mut world, arrival(key, session, 1))));
+    assert!(!is_admitted(&mut world, Presence { game_version: 2, ..arrival(key, 99, 1) }));
+    (1..20).for_each(|session| _ = tell(&mut world, key, session, 1, false));
+    world.wait(5);
+    outcome_of(&mut world, Presence { online: false, is_last: true, ..arrival(key, 20, 1) }).unwrap();
+    world.wait(5);
+    world.call(key, "kick", &[]).unwrap();
+    assert!(is_admitted(&mut world, arrival(key, 21, 1)));
+}
+
 /// The bug edges-542: each repeat took a transaction.
 #[test]
 fn a_kick_that_a_dead_gateway_lacks_is_repeated_every_second_while_the_log_rests() {
