@@ -230,6 +230,8 @@ def test_crate(crate: str, *names: str) -> int:
 
 def main() -> int:
     os.environ.setdefault("PROPTEST_RNG_SEED", PROPTEST_SEED)
+    # The clients keep the tests' guests there.
+    os.environ["XDG_DATA_HOME"] = str(TARGET / "data")
     match sys.argv[1:]:
         case []:
             return test_everything()

@@ -3,6 +3,7 @@
 import { Client, type Game, type Options } from "./client.js";
 import { Guests } from "./guests.js";
 import { Refusal } from "./messages.js";
+import { keepUnasked } from "./unasked-guests.js";
 import { AwayFromHome } from "./vetting.js";
 
 const FIRST_WELCOME_WITHIN_MS = 15_000;
@@ -13,12 +14,10 @@ export async function connect<G extends Game = Game>(options: Options = {}): Pro
   if (options.token) return welcomed(new Client({ ...options, gateways }), gateways);
 
   const open = (token?: string) => welcomed(new Client<G>({ ...options, gateways, token }), gateways);
-  return asGuest(
-    new Guests(options.storage, gateways),
-    gateways,
-    open,
-    options.mayReplaceGuest ?? onlyIfDisowned,
-  );
+  const guests = new Guests(options.storage, gateways);
+  const client = await asGuest(guests, gateways, open, options.mayReplaceGuest ?? onlyIfDisowned);
+  if (options.storage === undefined && !guests.lasting) keepUnasked(gateways[0], client.credential);
+  return client;
 }
 
 /** A world that has not vouched for this address may yet do so. All that a new guest played would then be out of reach. */

@@ -22,7 +22,7 @@ const CREDENTIALS_EACH = 4;
 
 /** Each method reads the storage afresh, because another tab may have added a guest. */
 export class Guests {
-  private readonly lasting: Store;
+  readonly lasting: Store;
   /** Earlier clients kept a guest for each tab. Such a tab goes on as that guest, who is now kept for the browser too. */
   private readonly ofTab: Store;
   private readonly tried = new Set<string>();

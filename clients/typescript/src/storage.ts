@@ -15,7 +15,7 @@ export function cannotKeep(cause: unknown): Error {
 
 const LOOPBACK = /^\w+:\/\/(localhost|127(\.\d+){3}|\[::1\])(:\d+)?([/?]|$)/i;
 
-/** Having nowhere to keep a guest is an error. Only in Node, a world on this machine is taken for a test's, whose guests need not last. */
+/** Having nowhere to keep a guest is an error. Only in Node, a world on this machine is taken for a test's, whose clients are all new guests. */
 export function defaultStorage(gateways: string[]): GuestStorage | null {
   if (!globalThis.window && !("WorkerGlobalScope" in globalThis)) {
     if (gateways.every((url) => LOOPBACK.test(url))) return null;

@@ -2,7 +2,7 @@
 
 use super::socket::{Dialler, is_on_loopback};
 use super::task::Task;
-use super::{AbortOnDrop, Client, Error, Shared, State};
+use super::{AbortOnDrop, Client, Error, Shared, State, unasked_guests};
 use crate::{Config, Core, Event};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -55,6 +55,7 @@ impl Builder {
 
     /// A JWT, or what [`Client::credential`] gave a guest. An empty one asks for a new guest, whose character is lost unless
     /// the application keeps its credential. So this may be left out only if the gateways are on loopback, as in tests.
+    /// The new guest is then added to the file `zonedb/unasked-guests` in the user's local data.
     pub fn credential(mut self, credential: impl Into<String>) -> Self {
         (self.config.credential, self.has_credential) = (credential.into(), true);
         self
@@ -110,6 +111,7 @@ impl Builder {
                 `Client::credential` gave last time, or an empty text to begin a new guest";
             return Err(Error::Refused(zonedb_protocol::Error::new(ErrorCode::Unauthorized, why)));
         }
+        let first_url = self.config.gateways.first().cloned().unwrap_or_default();
         let mut core = Core::new(self.config);
         if self.hooks.renew.is_some() {
             core.expect_renewals();
@@ -133,7 +135,7 @@ impl Builder {
             let settled = progress.wait_for(|progress| !matches!(progress, Progress::Trying(_)));
             let _ = tokio::time::timeout(self.patience, settled).await;
             match &*progress.borrow() {
-                Progress::Connected => return Ok(client),
+                Progress::Connected => break,
                 Progress::Trying(why) => return Err(Error::Unreachable(why.clone())),
                 Progress::Stopped(error) => return Err(Error::Refused(error.clone())),
                 Progress::Queued => {}
@@ -142,5 +144,9 @@ impl Builder {
                 return Err(Error::Unreachable("the client's task has ended".into()));
             }
         }
+        if !is_named {
+            unasked_guests::keep(&first_url, &client.credential());
+        }
+        Ok(client)
     }
 }

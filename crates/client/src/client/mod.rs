@@ -8,6 +8,7 @@ mod builder;
 mod row;
 mod socket;
 mod task;
+mod unasked_guests;
 
 pub use builder::{Builder, Traffic};
 pub use row::{Change, Row};

@@ -85,13 +85,3 @@ async fn a_new_guest_of_another_machines_world_must_be_asked_for() {
         assert!(socket::is_on_loopback(url));
     }
 }
-
-/// What is left of k-guest-not-kept.
-#[tokio::test]
-#[should_panic = "a guest on loopback is made unasked"]
-async fn a_new_guest_of_this_machines_world_must_be_asked_for() {
-    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let builder = Client::builder([format!("ws://{}", silent.local_addr().unwrap())]);
-    let outcome = builder.patience(Default::default()).connect().await;
-    assert!(matches!(outcome, Err(Error::Refused(_))), "a guest on loopback is made unasked");
-}

@@ -168,6 +168,24 @@ async fn a_guests_credential_goes_to_its_own_world_at_any_address_and_to_no_othe
     assert_eq!(visit(url).await, (Err(ErrorCode::Forbidden), false));
 }
 
+/// The bug k-guest-not-kept.
+#[tokio::test]
+async fn a_guest_that_was_made_unasked_can_be_played_again() {
+    let cluster = Cluster::start(Shape::default()).await;
+    let builder = || Client::builder(cluster.urls().iter());
+    let (unasked, asked) =
+        (builder().connect().await.unwrap(), builder().credential("").connect().await.unwrap());
+    let data = std::env::var_os("XDG_DATA_HOME")
+        .map_or_else(|| std::env::home_dir().unwrap().join(".local/share"), Into::into);
+    let kept = std::fs::read_to_string(data.join("zonedb/unasked-guests")).unwrap();
+    let find = |guest: &Client| {
+        kept.split_whitespace().find(|it| it.starts_with(&format!("guest.{}.", guest.caller())))
+    };
+    assert_eq!(find(&asked), None);
+    let again = builder().credential(find(&unasked).unwrap()).connect().await.unwrap();
+    assert_eq!(again.caller(), unasked.caller());
+}
+
 /// Bug lock-1.
 #[tokio::test]
 async fn a_server_that_passes_a_guests_challenge_on_gets_no_credential() {
