@@ -102,7 +102,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [cairn-1](bugs/cairn-1-mend-keeps-the-stale-copy.md) | `restore --mend` kept a stopped zone's stale copy of a row | partly fixed |
 | [cairn-3](bugs/cairn-3-power-cut-ends-partial-moments.md) | No partial moment was stored after a power cut that left a zone without a majority | partly fixed |
 | [k-dead-letters](bugs/k-dead-letters-failed-request-leaves-no-dead-letter.md) | Beyond 4 MiB of dead letters, a failed request that nobody awaits leaves none | partly fixed |
-| [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | partly fixed |
+| [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | fixed |
 | [quorum-2](bugs/quorum-2-stop-waiting-gives-up-a-running-node.md) | `stop-waiting` gave up a node that ran and answered, and calls were then lost | fixed |
 | [season-12](bugs/season-12-end-of-a-dungeon-deletes-an-accounts-hero.md) | A publish that loses `onEvict` lets a room's end delete the characters of accounts | fixed |
 | [season-16](bugs/season-16-feed-turns-to-another-table.md) | A feed turned to another table that took its name, and skipped its own table's changes | fixed |
@@ -124,8 +124,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [wicket-4](bugs/wicket-4-old-gateway-loses-both-hooks.md) | On a gateway of release 0.5, a throwing `onConnect` lost both hooks | fixed |
 | [wicket-5](bugs/wicket-5-bad-publish-uses-up-the-hook.md) | A bad publish still uses up `onConnect` | open, as k-hook-throws |
 | [wicket-3](bugs/wicket-3-mended-hook-is-late.md) | A mended `onConnect` came 30 s late if the publish added an index | closed: the retry is undone |
-| [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | partly fixed |
-| [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | partly fixed |
+| [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | fixed |
+| [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | fixed |
 | [vault-2](bugs/vault-2-early-nodes-trim-the-history.md) | Nodes that started before the directory's trimmed the log that the backup lacked | fixed |
 | [loom-4](bugs/loom-4-package-hides-what-is-not-exported.md) | A package hides what the game fails to export | partly fixed |
 
@@ -438,11 +438,12 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-10](bugs/desk-10-moment-before-a-list-has-open-keys.md) | The last moment before `load --subjects` restores with neither its claims nor the wait | fixed |
 | [desk-4](bugs/desk-4-salvage-ends-the-wait-for-issuers.md) | `restore --from-folders` of release 0.4's folders ends the wait for issuers | fixed |
 | [k-ban](bugs/k-ban.md) | A player who is banned without a kick plays on | fixed |
-| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | partly fixed |
-| [wicket-2](bugs/wicket-2-row-gives-a-hidden-column-away.md) | A filter that reads `q.row()` gives a hidden column away | partly fixed |
+| [k-hidden-filter](bugs/k-hidden-filter.md) | A filter with a client's argument reveals a hidden column | fixed |
+| [wicket-2](bugs/wicket-2-row-gives-a-hidden-column-away.md) | A filter that reads `q.row()` gives a hidden column away | fixed |
 | [k-open-port](bugs/k-open-port-proxy-header-from-any-peer.md) | `--proxy-protocol` believes any peer | fixed |
 | [k-open-port](bugs/k-open-port.md) | A gateway serves its metrics to players | fixed |
-| [k-tickets](bugs/k-tickets.md) | TLS tickets keep a secret that has been rotated out | open |
+| [quill-4](bugs/quill-4-shown-column-of-a-row-that-is-not-shown.md) | The rule on hidden columns took a column for shown although its row never is | fixed |
+| [k-tickets](bugs/k-tickets.md) | TLS tickets keep a secret that has been rotated out | fixed |
 | [reports-10](bugs/reports-10-strangers-tenant-grants-roles.md) | Another tenant or organization makes its user a game master | fixed |
 | [reports-11](bugs/reports-11-banned-player-returns-as-a-guest.md) | Beside `jwt-secret` alone, a banned player returns as a guest | fixed |
 | [reports-3](bugs/reports-3-name-runs-as-a-formula.md) | A player's name ran as a formula when the CSV was opened with semicolons | fixed |
@@ -819,7 +820,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-5](bugs/desk-5-timers-set-aside-fire-after-publish-pause.md) | Timers that a zone has set aside go on firing after `publish --pause` | fixed |
 | [desk-8](bugs/desk-8-default-export-cannot-be-paused.md) | A game with a default export cannot be paused | fixed |
 | [desk-9](bugs/desk-9-first-tick-after-release-0-4-loses-the-stop.md) | The first tick after the upgrade from release 0.4 loses the periods of the stop | open |
-| [history-1](bugs/history-1-kick-locks-out-new-sessions.md) | After a kick, a healthy zone turns a player's new sessions away for as long as kicks go on | open |
+| [history-1](bugs/history-1-kick-locks-out-new-sessions.md) | After a kick, a healthy zone turns a player's new sessions away for as long as kicks go on | fixed |
 | [k-queue-place](bugs/k-queue-place.md) | A client loses its place in the queue of logins if it reconnects | open |
 | [panel-3](bugs/panel-3-expelled-member-stays-in-the-lair.md) | In Wolfmarch, a member who is expelled stays in the guild's lair | fixed |
 | [panel-4](bugs/panel-4-small-faults-of-the-pages.md) | The console and the example games have small faults of display | fixed |
@@ -854,13 +855,15 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | fixed |
 | [x-stalls-in-calm-play](bugs/x-stalls-in-calm-play.md) | Streams were told of stalls by quiet, healthy zones | partly fixed |
 | [latch-2](bugs/latch-2-players-of-an-issuer-lose-their-keys.md) | Players who have signed in under their issuer are refused as another issuer's | fixed |
-| [latch-3](bugs/latch-3-own-issuer-locks-out-its-provider.md) | The upgrade step for a backend locks out all of the provider's players | partly fixed |
+| [latch-3](bugs/latch-3-own-issuer-locks-out-its-provider.md) | The upgrade step for a backend locks out all of the provider's players | fixed |
 | [latch-5](bugs/latch-5-moved-world-forgets-sole-issuer.md) | A moved world forgets `sole-issuer`, and locks out its players who had not signed in yet | fixed |
 | [latch-6](bugs/latch-6-backend-that-enrols-locks-newcomers-out.md) | A backend that makes newcomers' rows locks them out, if it takes the upgrade step `zonedb_operator` | fixed |
 | [latch-8](bugs/latch-8-no-504-after-100-continue.md) | A trusted proxy's request with `Expect: 100-continue` is given up without a 504 | fixed |
 | [latch-9](bugs/latch-9-running-gateway-exits-after-a-missed-rotation.md) | A running gateway exits when it misses a rotation, if it began before the world's first guest | fixed |
 | [loom-5](bugs/loom-5-linked-package-is-refused.md) | A game that uses part of a workspace's package cannot be published | fixed |
 | [loom-6](bugs/loom-6-exported-world-runs-its-hooks.md) | An exported world goes on committing what `onConnect` does | fixed |
+| [x-pods-with-ipv6](bugs/x-pods-with-ipv6.md) | No server of the Kubernetes manifests starts in a pod with an IPv6 address | fixed |
+| [x-many-headers](bugs/x-many-headers.md) | A request with over 64 headers is refused | fixed |
 
 ## The project's own checks
 

@@ -24,9 +24,9 @@ A moved world and a relay's guest look alike to a world that has no `guest-url`.
 | Default | Against |
 |---|---|
 | A new guest, with a warning | After a plain change of address every player starts again, and loses that progress once the operator lists the old URL |
-| **Refuse, and say what to list** | Chosen, since nothing is lost. A stranger who has handed a new player one of the world's guests keeps that player out until the operator sets `guest-url` |
+| **Refuse, and say what to list** | Chosen, since nothing is lost. A stranger who has handed a new player one of the world's guests keeps that player out until the operator gives a complete `guest-url` |
 
-With a `guest-url` that [names the gateway's own URL too](bugs/latch-4-stopped-gateway-disowns-its-guests.md), the world's word is final, and the player becomes a new guest with a warning. So does one whose home now has another world, as after each new `zonedb dev`. `mayReplaceGuest` lets a game ask its player in both cases. The refused guest always stays stored, and is tried first.
+With a `guest-url` that [the operator calls complete](bugs/latch-4-stopped-gateway-disowns-its-guests.md), the world's word is final, and the player becomes a new guest with a warning. So does one whose home now has another world, as after each new `zonedb dev`. `mayReplaceGuest` lets a game ask its player in both cases. The refused guest always stays stored, and is tried first.
 
 A certificate of the home, signed when the guest is issued, would let a guest follow a world without any setting. But a gateway behind a load balancer does not know the URL that it would have to sign.
 

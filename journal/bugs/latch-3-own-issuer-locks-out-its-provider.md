@@ -1,6 +1,6 @@
 # latch-3: The upgrade step for a backend locks out all of the provider's players
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Class:** other broken promise
 
@@ -16,7 +16,7 @@ An independent tester of sign-in (a model) found it on real processes. A gateway
 
 A bare key set under an issuer's `/.well-known/` is believed for that issuer, as a document is.
 A provider at any other address cannot be told from one that poses as the operator's issuer ([sockets-6](sockets-6-provider-names-anothers-issuer.md)), so it is still refused. The guide and the upgrade step now say to give it a table with its `issuer`.
-What is open: a gateway that lacks that table starts and is ready, and only its players are told why they are refused.
+A gateway that lacks that table, takes no guests and has no other provider fails `/ready` with that advice, so a rolling upgrade stops at it. Once it has been able to serve a provider's users it stays ready, or a provider could take all gateways out of service by changing its document.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 ## Test
 
 `a_provider_whose_issuer_is_also_the_gateways_own_signs_for_that_issuer_alone` in `sign_in/issuer_tests.rs`. The test was seen to fail without the fix. The finder's script holds for the bare key set. For the document it holds only in a copy that takes the corrected step.
-`a_gateway_that_starts_with_its_providers_issuer_as_its_own_lets_that_providers_users_in`, beside it, is expected to fail.
+`a_gateway_is_ready_only_if_it_lets_its_providers_users_in`, beside it, replaces a test that showed what was left.

@@ -1,6 +1,6 @@
 # latch-7: A guest of two realms that share a signing secret loses the second's character when its library is upgraded
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Class:** lost data
 
@@ -21,16 +21,14 @@ This gives up no protection. The check of a home keeps out a guest that a relay 
 
 The same holds for one world whose game gives only the URL of the player's region.
 
+Realms whose lists each had only their own URLs still gave a new player a guest in each, and the second was out of reach once the lists were joined. So no list now counts as complete unless [the operator says so](latch-4-stopped-gateway-disowns-its-guests.md).
+
 ## Cost
 
 The credential's text has eight more characters. Two cases look exactly like a relay, and need all the URLs in `guest-url`, which is an upgrade step:
 
 - A second realm or region behind a load balancer that is not listed refuses the guest as `Forbidden`.
-- A guest that is new since the upgrade has no character in a second realm. That realm refuses it, or gives the player another guest if its list is [complete](latch-4-stopped-gateway-disowns-its-guests.md).
-
-## What is left
-
-Realms that share a secret may each have a complete list of only their own URLs, against the upgrade step. A new player then has a guest in each. If the lists are joined later, the player is the first guest in both, and the second is out of reach. A client cannot tell that from an old address that is listed late, where the first guest must win. `a_realm_disowns_no_guest_that_it_will_take_once_the_lists_are_joined` in `crates/server/src/gateway/sign_in/guests.rs` is expected to fail.
+- A guest that is new since the upgrade has no character in a second realm. That realm refuses it, or gives the player another guest if its list is said to be [complete](latch-4-stopped-gateway-disowns-its-guests.md).
 
 ## Test
 

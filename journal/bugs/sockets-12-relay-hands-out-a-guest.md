@@ -16,12 +16,12 @@ A stored guest had no note of who had given it.
 
 ## Fix
 
-A guest is kept with [its homes](../homes-of-a-guest.md). A world whose `guest-url` is [complete](latch-4-stopped-gateway-disowns-its-guests.md) disowns one that has no listed home, and any other does not vouch for it.
+A guest is kept with [its homes](../homes-of-a-guest.md). A world whose `guest-url` is said to be [complete](latch-4-stopped-gateway-disowns-its-guests.md) disowns one that has no listed home, and any other does not vouch for it.
 
 ## Cost
 
-Without a complete `guest-url`, such a player is refused at the world's own URL until the operator sets one, or the game's `mayReplaceGuest` agrees.
+Such a player is refused at the world's own URL until the operator gives `--guest-url-is-complete`, or the game's `mayReplaceGuest` agrees.
 
 ## Test
 
-The rows "the world, if a relay gave it" and "the world, if a stranger's redirect led there" in `clients/typescript/test/travels.test.ts`. That failed with the client and the servers of `5362233a`. The finder's script holds.
+The rows "the world, if a relay gave it" and "the world, if a stranger's redirect led there" in `clients/typescript/test/travels.test.ts`. That failed with the client and the servers of `5362233a`. The finder's script holds in a copy that has that flag. Without it the player is refused, and the relay still gets nothing.

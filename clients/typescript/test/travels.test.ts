@@ -5,7 +5,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -100,8 +100,8 @@ async function addGateway(t: TestContext, dev: Dev, offset: number, flags: strin
 
 test("a guest's credential", async (t) => {
   const [dev, other] = await Promise.all([new Dev(t).start(), new Dev(t).start()]);
-  // Only a list that has the gateway's own URL counts as complete, and disowns guests.
-  const complete = listing([...LISTED, `ws://${addressAt(dev, 9)}`]);
+  const everyUrl = listing([...LISTED, `ws://${addressAt(dev, 9)}`]);
+  const complete = [...everyUrl, "--guest-url-is-complete"];
   const added = await Promise.all([addGateway(t, dev, 8, []), addGateway(t, dev, 9, complete)]);
   const gateways = added.map(({ url }) => url);
   const redirector = new WebSocketServer({ host: "127.0.0.1", port: 0 }).on("connection", (socket, { url }) =>
@@ -186,8 +186,8 @@ test("a guest's credential", async (t) => {
   await tryEveryWay(gateways[0], "without guest-url", (way) => way[3]);
   await tryEveryWay(gateways[1], "with guest-url", (way) => way[4]);
 
-  // This gateway takes the place of the second for a while. Its list lacks its own URL, so it disowns nobody,
-  // and proves nothing at that URL.
+  // Other gateways take the place of the second for a while. They are not told that their lists are complete, so they
+  // disown nobody. One whose list lacks its own URL proves nothing at that URL.
   const replaceSecond = async (flags: string[]) => {
     added[1].process.kill("SIGKILL");
     await once(added[1].process, "exit");
@@ -196,6 +196,10 @@ test("a guest's credential", async (t) => {
   await replaceSecond(listing(LISTED));
   await tryEveryWay(gateways[1], "with only public URLs", ([, from, to, , listed]) =>
     to === "gateway" || (listed === "new" && from !== "elsewhere") ? "forbidden" : listed,
+  );
+  await replaceSecond(everyUrl);
+  await tryEveryWay(gateways[1], "with a list that may lack some", ([, from, , , listed]) =>
+    listed === "new" && from !== "elsewhere" ? "forbidden" : listed,
   );
   await replaceSecond(complete);
 
@@ -253,6 +257,20 @@ test("a guest's credential", async (t) => {
     storage.setItem = () => assert.fail("the storage is full");
     assert.equal((await visit(gateways[0], "home", { storage })).me, me);
   });
+});
+
+// The bug k-guest-not-kept.
+test("in Node, a guest that was made unasked can be played again", async (t) => {
+  const dev = await new Dev(t).start();
+  const { env } = process;
+  process.env = { ...env, XDG_DATA_HOME: dev.folder };
+  t.after(() => (process.env = env));
+  const [first, , second] = [await dev.player(), await dev.player({ storage: null }), await dev.player()];
+  const file = `${dev.folder}/zonedb/unasked-guests`;
+  const lines = readFileSync(file, "utf8").trim().split("\n");
+  const again = await Promise.all(lines.map((line) => dev.player({ token: line.split(" ")[2] })));
+  assert.deepEqual([again.map(({ me }) => me), statSync(file).mode & 0o777], [[first.me, second.me], 0o600]);
+  assert.notEqual(first.me, second.me);
 });
 
 // The bug latch-4.

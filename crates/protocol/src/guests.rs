@@ -11,7 +11,7 @@ use zonedb_model::{Key, SessionId};
 
 /// Every guest's credential begins with this.
 pub const GUEST_PREFIX: &str = "guest.";
-/// Stands among the proofs of a world that lists all its URLs, if none of those is a home of the guest.
+/// Stands among the proofs of a world whose operator has called its list of URLs complete, if none of those is a home of the guest.
 pub const DISOWNED: &str = "disowned";
 /// Stands for the homes that a guest had before its client kept any. Each world that has its secret takes this for its own.
 pub const EARLIER_HOMES: &str = "earlier";

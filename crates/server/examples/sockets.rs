@@ -146,7 +146,7 @@ fn main() -> Result<()> {
             cores.set(core)?;
             sched_setaffinity(Pid::from_raw(0), &cores)?;
         }
-        let (listener, mut inlets) = Listener::start(args, 1, b"secret", |_| axum::Router::new())?;
+        let (listener, mut inlets) = Listener::start(args, 1, || b"secret".into(), |_| axum::Router::new())?;
         started.send(listener.address())?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _entered = runtime.enter();

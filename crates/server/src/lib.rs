@@ -7,6 +7,7 @@ pub mod clock;
 pub mod dev_processes;
 pub mod edge;
 pub mod gateway;
+pub mod listen_address;
 pub mod logging;
 pub mod marks;
 mod memory;

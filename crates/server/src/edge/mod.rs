@@ -51,7 +51,7 @@ pub struct Args {
     #[arg(long, env = "ZONEDB_REBALANCE_TO", value_delimiter = ',', value_name = "URL", value_parser = websocket_url)]
     rebalance_to: Vec<String>,
     /// A private address at which to serve /metrics, /health and /ready.
-    #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT")]
+    #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT", value_parser = crate::listen_address::parse)]
     metrics: Option<SocketAddr>,
     // It lets a test inject real faults into the binary that is shipped. It is off because the process then obeys its
     // standard input, and exits when that closes. Turn it on only in tests and benchmarks. It is not for speed, and no
@@ -69,7 +69,10 @@ pub async fn run(args: Args) -> Result<()> {
     let (file, threads) = (args.secrets_file.clone(), args.threads.count()?);
     check_secrets(&file.current())?;
     args.secret.check(args.sockets.address()?, &file.current(), &[])?;
-    let tickets = ticket_secret(args.secret.given(&file.current()).first().map_or("", String::as_str));
+    let tickets = {
+        let (secret, file) = (args.secret.clone(), file.clone());
+        move || ticket_secret(secret.given(&file.current()).first().map_or("", String::as_str))
+    };
     let links = EdgeLinks { is_public: args.sockets.public_address()?.is_some(), ..EdgeLinks::default() };
     // Without an edge secret, it can join only the gateways of a cluster that has no secret either.
     let keys = move || args.secret.keys(&file.current(), &[String::new()]);
@@ -80,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
         monitor.listen(address).await?;
     }
     args.secrets_file.follow(monitor.clone(), Uses::All, check_secrets)?;
-    let (listener, inlets) = Listener::start(args.sockets, threads, &tickets, |url| args.page.routes(url))?;
+    let (listener, inlets) = Listener::start(args.sockets, threads, tickets, |url| args.page.routes(url))?;
 
     let urls = (listener.url().to_owned(), args.rebalance_to);
     let seeds = args.gateways.len().try_into()?;

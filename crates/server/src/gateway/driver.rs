@@ -315,10 +315,11 @@ impl Driver {
             let why = "the credential's key has been removed: resume with a new credential";
             self.dismiss(id, Error::new(ErrorCode::Expired, why));
         }
+        let awaits_provider = self.sign_in.awaits_provider();
         self.figures.unready = match self.exit.is_requested() {
             true => Some("stopping"),
             false if self.own_edge.core.is_stranded() => Some("cut off from most of the cluster"),
-            false if self.sign_in.awaits_provider() => Some("waiting for the sign-in provider's keys"),
+            false if awaits_provider.is_some() => awaits_provider,
             false if self.core.is_ready() && self.own_edge.core.is_ready() => None,
             false => Some("out of touch with the cluster"),
         };

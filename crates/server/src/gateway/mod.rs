@@ -63,7 +63,7 @@ pub struct Args {
     edge_advertise: Option<String>,
     /// A private address at which to serve /metrics, /health and /ready. At --listen, /metrics needs the admin token,
     /// unless this is left out and no other machine can reach the gateway.
-    #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT")]
+    #[arg(long, env = "ZONEDB_METRICS", value_name = "IP:PORT", value_parser = crate::listen_address::parse)]
     metrics: Option<SocketAddr>,
     #[command(flatten)]
     edge_secret: EdgeSecret,
@@ -137,8 +137,6 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (access, edge_secret) = (args.access.clone(), args.edge_secret.clone());
     let file = access.secrets_file.current();
-    // TLS tickets keep their keys until the process ends.
-    let secret = &args.sign_in.signing_secrets(&file, access.secrets(&file))?[0];
     let connections =
         [false, true].map(|is_guest| args.sign_in.most_connections(is_guest).clamp(1, 1 << 16) as u32);
     let sign_in = SignIn::new(args.sign_in, &file, access.secrets(&file))?;
@@ -153,6 +151,13 @@ pub async fn run(args: Args) -> Result<()> {
     if !is_public && let Err(advice) = authenticator.check_guests(&file) {
         tracing::warn!(target: "guests", "{advice}");
     }
+    let tickets = {
+        let (access, authenticator) = (access.clone(), authenticator.clone());
+        move || {
+            let file = access.secrets_file.current();
+            ticket_secret(&authenticator.signing_secret(&file, access.secrets(&file)).unwrap_or_default())
+        }
+    };
     follow_secrets(access, edge_secret, (edge_address, is_public), authenticator, &monitor)?;
     let (call_route, http_calls) = http_calls::routes(sign_in.authenticator());
     let (node_news, known_nodes) = tokio::sync::watch::channel(None);
@@ -165,7 +170,7 @@ pub async fn run(args: Args) -> Result<()> {
             known_nodes,
         ))
     };
-    let (listener, inlets) = Listener::start(args.sockets, threads, &ticket_secret(secret), routes)?;
+    let (listener, inlets) = Listener::start(args.sockets, threads, tickets, routes)?;
     let (address, url) = (listener.address(), listener.url().to_owned());
     let seal_key = sign_in.seal_keys()[0];
     let mut config = Config::new(id, url.clone(), args.access.join.len().try_into()?, seal_key);

@@ -49,7 +49,7 @@ To rehearse faults, start a node, a gateway or an edge with --testing, and write
 #[command(after_help = FAULTS)]
 pub struct Args {
     /// Where to listen for nodes, gateways and operators.
-    #[arg(long, env = "ZONEDB_LISTEN", default_value = "127.0.0.1:7400", value_name = "IP:PORT")]
+    #[arg(long, env = "ZONEDB_LISTEN", default_value = "127.0.0.1:7400", value_name = "IP:PORT", value_parser = crate::listen_address::parse)]
     listen: SocketAddr,
     /// Where they reach this node, if not at the address that it listens on.
     #[arg(long, env = "ZONEDB_ADVERTISE", value_name = "HOST:PORT")]
@@ -82,7 +82,7 @@ pub struct Args {
     #[arg(long, value_name = "NUMBER")]
     previous_disk: Option<u64>,
     /// Where to serve /metrics, /health and /ready.
-    #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT")]
+    #[arg(long, env = "ZONEDB_HTTP", value_name = "IP:PORT", value_parser = crate::listen_address::parse)]
     http: Option<SocketAddr>,
     /// How many of a game's exceptions each zone logs in a second. Any client may be able to cause them.
     #[arg(long, env = "ZONEDB_EXCEPTIONS_LOGGED", default_value_t = Limits::default().shard.failures_logged_a_second, value_name = "COUNT")]

@@ -65,12 +65,12 @@ impl Listener {
     pub fn start(
         args: Args,
         threads: usize,
-        ticket_secret: &[u8],
+        ticket_secret: impl Fn() -> Vec<u8> + Send + Sync + 'static,
         routes: impl FnOnce(&str) -> Router,
     ) -> Result<(Self, Vec<Inlet>)> {
         let runtime = start_threads(threads)?;
         let _entered = runtime.enter();
-        let tls = start_tls(&args, ticket_secret)?;
+        let tls = start_tls(&args, Box::new(ticket_secret))?;
         let (wanted, proxies) = (args.address()?, args.proxies()?);
         let socket = listen(wanted, args.reuse_port).with_context(|| format!("cannot listen on {wanted}"))?;
         let address = socket.local_addr()?;
@@ -180,7 +180,7 @@ fn start_threads(threads: usize) -> io::Result<&'static Runtime> {
     Ok(Box::leak(Box::new(runtime)))
 }
 
-fn start_tls(args: &Args, ticket_secret: &[u8]) -> Result<Option<Arc<ServerConfig>>> {
+fn start_tls(args: &Args, ticket_secret: tls::TicketSecret) -> Result<Option<Arc<ServerConfig>>> {
     let Some((chain, key)) = args.tls_files()? else { return Ok(None) };
     let (certificate, reloading) = Certificate::load(chain, key, signal(SignalKind::hangup())?)?;
     tokio::spawn(reloading);

@@ -7,7 +7,8 @@ use zonedb_protocol::{Subprotocol, websocket};
 
 /// It has room for a JWT with the most claims, which take a third more in base64.
 pub(super) const REQUEST_BYTES_MAX: usize = 32 << 10;
-const HEADERS_MAX: usize = 64;
+/// A chain of proxies can add dozens.
+const HEADERS_MAX: usize = 256;
 
 #[derive(Debug, PartialEq)]
 pub enum Request {
@@ -120,6 +121,16 @@ mod tests {
             listening.parse().unwrap(),
             url,
         )
+    }
+
+    #[test]
+    fn a_head_has_room_for_the_headers_of_several_proxies() {
+        let origins = origins(&[], "127.0.0.1:7420", "ws://127.0.0.1:7420");
+        let read = |count| {
+            let head = format!("GET / HTTP/1.1\r\n{}\r\n", "Via: a\r\n".repeat(count));
+            parse(head.as_bytes(), &origins, &Proxies(Vec::new()), [127, 0, 0, 1].into()).unwrap().0
+        };
+        assert_eq!(read(200), Request::Http);
     }
 
     /// The bug leads-22.

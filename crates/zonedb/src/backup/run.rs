@@ -80,7 +80,7 @@ pub struct Args {
     #[arg(long, default_value = "1024", value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
     buffer: u32,
     /// Where to serve /metrics, /health and /ready.
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = zonedb_server::listen_address::parse)]
     metrics: Option<SocketAddr>,
     // It keeps a test that crashes from leaving an agent behind. It is off because a service's standard input is
     // closed, which would end the agent. Turn it on only in tests and benchmarks. No gain was measured. See

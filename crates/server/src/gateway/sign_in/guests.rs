@@ -63,13 +63,21 @@ impl GatewayUrls {
     }
 }
 
+/// The world's URLs, as its operator has given them.
+#[derive(Clone, Copy)]
+pub struct Listed<'a> {
+    pub urls: &'a [String],
+    /// The operator has said that guests have played nowhere else. No list shows that by itself.
+    pub is_complete: bool,
+}
+
 /// Gives a proof for each signing secret, since only the client knows which has signed its credential.
 ///
-/// The world's own URLs are those that its operator has `listed`, and those of its `gateways`.
+/// The world's own URLs are those that its operator has listed, and those of its `gateways`.
 pub fn answer(
     challenge: Challenge,
     session: SessionId,
-    (listed, gateways): (&[String], &GatewayUrls),
+    (Listed { urls, is_complete }, gateways): (Listed, &GatewayUrls),
     keys: &Keys,
 ) -> Result<String, Error> {
     if challenge.url.len().max(challenge.homes.len()) > URL_BYTES_MAX {
@@ -77,7 +85,7 @@ pub fn answer(
         return Err(Error::new(ErrorCode::Protocol, why));
     }
     let (dialled, listed) =
-        (address(challenge.url), BTreeSet::from_iter(listed.iter().map(|url| address(url))));
+        (address(challenge.url), BTreeSet::from_iter(urls.iter().map(|url| address(url))));
     if !listed.is_empty() && !listed.contains(&dialled) {
         return Err(Error::new(ErrorCode::Forbidden, "this URL is not among the world's --guest-url"));
     }
@@ -85,9 +93,8 @@ pub fn answer(
     let (is_away, has_own_home) = (!challenge.homes.is_empty(), challenge.homes.split(',').any(is_own));
     let has_moved = has_own_home && (listed.contains(&dialled) || gateways.present.contains(&dialled));
     let mut words = vec![prover(keys).to_string()];
-    // The player would begin again, so the list must be complete. Unless it names the gateways too, the home may be one that is
-    // down or retired. Without any list, the home may also be a load balancer.
-    let is_complete = listed.contains(&gateways.own);
+    // The player would begin again. An unknown home may be a stranger's, but also a gateway that is down, another realm or an
+    // old address.
     words.extend((is_away && !has_own_home && is_complete).then(|| DISOWNED.into()));
     if let Some((guest, _)) = parse(challenge.unsigned) {
         for credential in keys.guests.iter().map(|(_, key)| credential(guest, key)) {
@@ -126,7 +133,12 @@ fn a_world_that_knows_its_urls_proves_itself_only_at_those() {
         ("ws://host/ours\\..\\theirs", false),
     ] {
         let challenge = Challenge { unsigned: &format!("guest.{guest}."), homes: "", url };
-        let answer = answer(challenge, SessionId(1), (&own, &tests::after(&[&[url]])), &keys);
+        let answer = answer(
+            challenge,
+            SessionId(1),
+            (Listed { urls: &own, is_complete: false }, &tests::after(&[&[url]])),
+            &keys,
+        );
         assert_eq!(
             answer.as_ref().err().map(|it| it.code),
             (!is_own).then_some(ErrorCode::Forbidden),
@@ -153,10 +165,21 @@ mod tests {
     }
 
     fn verdict(homes: &str, url: &str, listed: &[&str], maps: &[&[&str]]) -> &'static str {
+        verdict_if(false, homes, url, listed, maps)
+    }
+
+    fn verdict_if(
+        is_complete: bool,
+        homes: &str,
+        url: &str,
+        listed: &[&str],
+        maps: &[&[&str]],
+    ) -> &'static str {
         let (keys, guest) = (Keys::new(&["key".into()], &[], &[], &[]).unwrap(), Key(GUEST_KEYS.start));
         let challenge = Challenge { unsigned: &format!("guest.{guest}."), homes, url };
-        let listed = Vec::from_iter(listed.iter().map(|url| url.to_string()));
-        let words = answer(challenge, SessionId(1), (&listed, &after(maps)), &keys).unwrap();
+        let urls = &Vec::from_iter(listed.iter().map(|url| url.to_string()));
+        let words =
+            answer(challenge, SessionId(1), (Listed { urls, is_complete }, &after(maps)), &keys).unwrap();
         match words.contains(&challenge.proof_of_move(SessionId(1), &credential(guest, &keys.guests[0].1))) {
             true => "moved",
             false if words.contains(DISOWNED) => "disowned",
@@ -174,23 +197,19 @@ mod tests {
         assert_eq!(verdict(&address("ws://a"), "ws://b", &[], one_has_left), "refused");
         assert_eq!(verdict(home, public, &[public], &[&["ws://a"]]), "refused");
         assert_eq!(verdict(home, public, &[public], &[]), "refused");
-        assert_eq!(verdict(&address("ws://relay"), public, &[public, "ws://a"], &[]), "disowned");
     }
 
-    /// What is left of the bug latch-4.
+    /// The bugs latch-4 and latch-7. What a new guest played would be out of reach once the home is known.
     #[test]
-    #[should_panic(expected = "disowned")]
-    fn a_list_of_only_some_gateways_disowns_no_guest_of_the_others() {
-        let verdict = |map| verdict(&address("ws://b"), "ws://a", &["ws://a"], &[map]);
-        assert_eq!(verdict(&["ws://a"]), verdict(&["ws://a", "ws://b"]));
-    }
-
-    /// What is left of the bug latch-7. The guest that the second realm has given meanwhile is then out of reach.
-    #[test]
-    #[should_panic(expected = "disowned")]
-    fn a_realm_disowns_no_guest_that_it_will_take_once_the_lists_are_joined() {
-        let verdict = |listed| verdict(&address("ws://first"), "ws://a", listed, &[&["ws://a"]]);
-        assert_eq!(verdict(&["ws://a"]), verdict(&["ws://first", "ws://a"]));
+    fn only_the_operators_word_disowns_a_guest() {
+        let (home, own, both) = (&address("ws://b"), &["ws://a"][..], &["ws://a", "ws://b"][..]);
+        assert_eq!(verdict(home, "ws://a", own, &[own]), "refused");
+        assert_eq!(verdict_if(true, home, "ws://a", own, &[own]), "disowned");
+        for is_complete in [false, true] {
+            assert_eq!(verdict_if(is_complete, home, "ws://a", own, &[both]), "moved");
+            assert_eq!(verdict_if(is_complete, home, "ws://a", both, &[own]), "moved");
+            assert_eq!(verdict_if(is_complete, EARLIER_HOMES, "ws://a", own, &[own]), "moved");
+        }
     }
 
     /// The bug latch-7.

@@ -175,14 +175,26 @@ async fn a_provider_whose_issuer_is_also_the_gateways_own_signs_for_that_issuer_
     }
 }
 
-/// The rest of the bug latch-3 is open. The document is on its issuer's host, but not at its address.
+/// The bug latch-3. The document at `/says/a` is on its issuer's host, but not at its address.
 #[tokio::test]
-#[should_panic(expected = "the gateway has started, and refuses its only provider")]
-async fn a_gateway_that_starts_with_its_providers_issuer_as_its_own_lets_that_providers_users_in() {
+async fn a_gateway_is_ready_only_if_it_lets_its_providers_users_in() {
     let stage = Stage::start().await;
-    let gateway = stage.gateway("own; own-issuer=@A; key-set=@A/says/a").await;
-    let verified = stage.verify(&gateway, "A", json!({ "iss": stage.spell("@A") }));
-    assert!(verified.is_some(), "the gateway has started, and refuses its only provider");
+    for (flags, serves) in [
+        ("own; own-issuer=@A; key-set=@A/says/a", false),
+        ("own; own-issuer=@A; key-set=@A/oidc", true),
+        ("own; key-set=@A/says/a", true),
+        ("own; issuer=@A; key-set=@A/says/a", true),
+        ("own; own-issuer=@A; provider={ key-set = '@A/says/a', audience = 'game', issuer = '@A' }", true),
+        ("key-set=@A/oidc; key-set=@B/says/a", true),
+    ] {
+        let gateway = stage.gateway(flags).await;
+        let is_verified = stage.verify(&gateway, "A", json!({ "iss": stage.spell("@A") })).is_some();
+        assert_eq!(
+            (is_verified, gateway.0.why_no_provider_serves(&gateway.1).is_none()),
+            (serves, serves),
+            "{flags}"
+        );
+    }
 }
 
 /// The bugs reports-8 and reports-10. For the tenants one and two: whether the user has its role, or `None` if it is refused.

@@ -3,7 +3,8 @@
 //! A key speaks for the issuers that the operator has listed for it. A provider without a list of its own is believed only as
 //! far as its address bears it out. The gateway's own keys have one issuer without a name, unless the operator names it.
 
-use super::keys::Keys;
+use super::key_set::KeySet;
+use super::keys::{KeyId, Keys};
 use super::provided_keys::{ProvidedKey, TENANT};
 use super::providers::Provider;
 use super::rules::{Rules, issuer_among, with_tenant};
@@ -104,11 +105,7 @@ impl Signers {
     ) -> Result<Voucher, Error> {
         let listed = provider.rules.check(claims)?;
         key.only_for.iter().try_for_each(|mark| check_mark(mark, claims))?;
-        let has_own_keys = !keys.jwt_secrets.is_empty() || !keys.jwt_public_keys.is_empty();
-        let shares_list =
-            provider.shares_issuers || provider.has_flags && has_own_keys && self.lists_several();
-        let has_rivals = self.providers.len() > 1
-            || has_own_keys && (self.own_issuer.is_some() || !self.own.issuers.is_empty());
+        let (shares_list, has_rivals) = (self.shares_list(provider, keys), self.has_rivals(keys));
         let issuer = match (listed, &key.issuer, claims.get("iss").and_then(Value::as_str)) {
             (Some(listed), ..) if !shares_list => listed,
             (listed, Some(named), _) => {
@@ -116,7 +113,7 @@ impl Signers {
                 let issuer = listed
                     .filter(is_named)
                     .map_or_else(|| issuer_among(std::slice::from_ref(named), claims), Ok)?;
-                if has_rivals && !self.bears_out((provider, key), &issuer, claims) {
+                if has_rivals && !self.bears_out((provider, key.id), &issuer, claims) {
                     return Err(unauthorized(format!(
                         "a discovery document names the issuer {issuer}, but is not at that issuer's address, and so \
                          could speak for another's users: if it is right, make it a `jwt-provider` with that `issuer`"
@@ -143,16 +140,36 @@ impl Signers {
         })
     }
 
+    /// Whether all of a provider's tokens are refused, since its document is not believed for the issuer that it names.
+    pub fn disbelieves(&self, provider: &Provider, keys: &Keys) -> bool {
+        let named = provider.key_set().and_then(KeySet::issuer).filter(|named| !named.contains(TENANT));
+        let is_unlisted = provider.rules.issuers.is_empty() || self.shares_list(provider, keys);
+        named.filter(|_| is_unlisted && self.has_rivals(keys)).is_some_and(|issuer| {
+            !provider.listed().1.into_iter().any(|key| self.bears_out((provider, key), &issuer, &Map::new()))
+        })
+    }
+
+    /// Whether other signers have a provider's list of issuers too.
+    fn shares_list(&self, provider: &Provider, keys: &Keys) -> bool {
+        provider.shares_issuers || provider.has_flags && has_own_keys(keys) && self.lists_several()
+    }
+
+    /// Whether there is another signer, for whose users a provider could try to speak.
+    fn has_rivals(&self, keys: &Keys) -> bool {
+        self.providers.len() > 1
+            || has_own_keys(keys) && (self.own_issuer.is_some() || !self.own.issuers.is_empty())
+    }
+
     /// Whether a provider's address bears out the issuer that its document names, and no other signer's word is as good.
     fn bears_out(
         &self,
-        (provider, key): (&Provider, &ProvidedKey),
+        (provider, key): (&Provider, KeyId),
         issuer: &str,
         claims: &Map<String, Value>,
     ) -> bool {
         let disputes = |other: &Provider| {
             other.is_sure_of(issuer, claims)
-                || other.presents(issuer, claims) && !other.listed().1.contains(&key.id)
+                || other.presents(issuer, claims) && !other.listed().1.contains(&key)
         };
         let is_listed_for_own_keys =
             !self.providers.iter().any(|it| it.has_flags) && self.own.lists(issuer, claims);
@@ -198,6 +215,10 @@ impl Signers {
         let alias = self.aliases.iter().find(|(alias, _)| plain_issuer(alias) == plain_issuer(issuer));
         plain_issuer(alias.map_or(issuer, |(_, issuer)| issuer))
     }
+}
+
+fn has_own_keys(keys: &Keys) -> bool {
+    !keys.jwt_secrets.is_empty() || !keys.jwt_public_keys.is_empty()
 }
 
 /// A key that its provider has marked for one issuer signs for no other, whatever the operator lists.

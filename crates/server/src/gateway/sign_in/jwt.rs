@@ -109,6 +109,18 @@ impl Verifier {
         !self.0.providers.is_empty() && self.0.providers.iter().all(Provider::is_awaited)
     }
 
+    /// Why no provider's users can sign in, if there are providers and that is so.
+    pub fn why_no_provider_serves(&self, keys: &Keys) -> Option<&'static str> {
+        let is_useless = |provider: &Provider| provider.is_awaited() || self.0.disbelieves(provider, keys);
+        if self.awaits_providers() {
+            return Some("waiting for the sign-in provider's keys");
+        }
+        (!self.0.providers.is_empty() && self.0.providers.iter().all(is_useless)).then_some(
+            "the sign-in provider's discovery document is not at the address of the issuer that it names: if that issuer \
+             is right, make it a `jwt-provider` with that `issuer`",
+        )
+    }
+
     pub fn verify(&self, token: &str, keys: &Keys) -> Result<Verified, Error> {
         let header = jsonwebtoken::decode_header(token).map_err(|_| {
             unauthorized(

@@ -60,6 +60,10 @@ pub struct Args {
     /// the world from one of these to another, and are refused at any other [default: a guest stays with the URLs that it knows].
     #[arg(long, env = "ZONEDB_GUEST_URL", value_name = "URL", value_parser = guests::url)]
     guest_url: Vec<String>,
+    /// Say that --guest-url has every URL at which guests have played. A player whose guest was handed out anywhere else, as by
+    /// a stranger's server, then begins again as a new guest [default: that player is refused].
+    #[arg(long, env = "ZONEDB_GUEST_URL_IS_COMPLETE", requires = "guest_url")]
+    guest_url_is_complete: bool,
     /// Signs guests' credentials and resume tokens. Set it to the old --secret before you change that [default: --secret].
     #[arg(long, env = "ZONEDB_SIGNING_SECRET", hide_env_values = true, value_name = "SECRET")]
     signing_secret: Option<String>,
@@ -244,6 +248,8 @@ pub struct SignIn {
     checked_keys: Arc<Keys>,
     /// How often the provider's key set had been fetched then.
     checked_fetches: u64,
+    /// A provider that changes its document later must not take every gateway out of service.
+    has_had_provider: bool,
     expiries: Expiries,
     /// The id of the signing secret that the world has on record, as this worker last heard, and as of the last `take_outdated`.
     recorded: Option<u32>,
@@ -307,6 +313,11 @@ impl Authenticator {
         self.0.identify(jwt).map(|(admitted, validity, _)| (admitted, validity))
     }
 
+    /// The secret that signs, given what the secrets file holds.
+    pub fn signing_secret(&self, file: &Secrets, cluster_secrets: Vec<String>) -> Option<String> {
+        self.0.args.signing_secrets(file, cluster_secrets).ok()?.into_iter().next()
+    }
+
     /// The secrets that credentials may rest on, by the names of their flags, given what the secrets file holds.
     pub fn secrets(&self, file: &Secrets) -> [(&'static str, Vec<String>); 3] {
         let Args { signing_secret, jwt_secret, .. } = &self.0.args;
@@ -358,9 +369,14 @@ impl SignIn {
         Authenticator(self.shared.clone())
     }
 
-    /// Whether it takes no guests, and has never fetched any provider's keys.
-    pub fn awaits_provider(&self) -> bool {
-        !self.shared.takes_guests && self.shared.verifier.awaits_providers()
+    /// Why it is not ready, if it takes no guests and has never been able to let any provider's users in.
+    pub fn awaits_provider(&mut self) -> Option<&'static str> {
+        if self.shared.takes_guests || self.has_had_provider {
+            return None;
+        }
+        let why = self.shared.verifier.why_no_provider_serves(&self.checked_keys);
+        self.has_had_provider = why.is_none();
+        why
     }
 
     /// Makes the first worker's.
@@ -384,6 +400,7 @@ impl SignIn {
         Self {
             checked_keys: shared.keys(),
             checked_fetches: 0,
+            has_had_provider: false,
             shared,
             worker,
             callers,
@@ -460,7 +477,9 @@ impl SignIn {
         session: SessionId,
         gateways: &GatewayUrls,
     ) -> Result<String, Error> {
-        guests::answer(challenge, session, (&self.shared.args.guest_url, gateways), &self.shared.keys())
+        let args = &self.shared.args;
+        let listed = guests::Listed { urls: &args.guest_url, is_complete: args.guest_url_is_complete };
+        guests::answer(challenge, session, (listed, gateways), &self.shared.keys())
     }
 
     /// Whether this process has found a signing secret on record that it does not have.

@@ -7,6 +7,7 @@ mod tickets;
 
 pub use certificate::Certificate;
 pub use session::Session;
+pub use tickets::TicketSecret;
 
 use anyhow::Result;
 use std::sync::Arc;
@@ -25,7 +26,7 @@ pub fn crypto_provider() -> Arc<crypto::CryptoProvider> {
 }
 
 /// Processes with the same `ticket_secret` resume each other's sessions.
-pub fn config(certificate: Arc<Certificate>, ticket_secret: &[u8]) -> Result<Arc<ServerConfig>> {
+pub fn config(certificate: Arc<Certificate>, ticket_secret: TicketSecret) -> Result<Arc<ServerConfig>> {
     // Given P-384, rustls chooses it, which costs most clients a round trip and us over twice the CPU.
     let mut provider = Arc::unwrap_or_clone(crypto_provider());
     provider.kx_groups = vec![X25519, SECP256R1];

@@ -6,6 +6,7 @@
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use ring::hkdf;
 use ring::rand::{SecureRandom, SystemRandom};
+use std::fmt::{self, Debug, Formatter};
 use std::time::SystemTime;
 use tokio_rustls::rustls::server::ProducesTickets;
 
@@ -14,17 +15,28 @@ const LIFETIME_HOURS: u32 = 12;
 const HOUR_BYTES: usize = 4;
 const HEADER_BYTES: usize = HOUR_BYTES + 16;
 
+/// Gives the present secret of a server's tickets.
+pub type TicketSecret = Box<dyn Fn() -> Vec<u8> + Send + Sync>;
+
 /// Seals and opens tickets.
-#[derive(Debug)]
-pub struct Tickets(hkdf::Prk);
+pub struct Tickets {
+    /// It is asked for each ticket, so one that has been rotated out opens nothing that is made later.
+    secret: TicketSecret,
+    /// An empty secret is known to all, so this takes its place.
+    random: [u8; 32],
+}
+
+impl Debug for Tickets {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        formatter.write_str("Tickets")
+    }
+}
 
 impl Tickets {
-    /// An empty secret is known to all, so a random one takes its place.
-    pub fn new(secret: &[u8]) -> Self {
+    pub fn new(secret: TicketSecret) -> Self {
         let mut random = [0; 32];
         SystemRandom::new().fill(&mut random).expect("the system has randomness");
-        let secret = if secret.is_empty() { &random } else { secret };
-        Self(hkdf::Salt::new(hkdf::HKDF_SHA256, b"zonedb TLS session tickets").extract(secret))
+        Self { secret, random }
     }
 
     fn seal(&self, hour: u32, session: &[u8]) -> Option<Vec<u8>> {
@@ -48,7 +60,10 @@ impl Tickets {
     }
 
     fn single_use_key(&self, header: &[u8]) -> Option<(LessSafeKey, Nonce)> {
-        let key = UnboundKey::from(self.0.expand(&[header], &AES_256_GCM).ok()?);
+        let secret = (self.secret)();
+        let secret = if secret.is_empty() { &self.random[..] } else { &secret };
+        let master = hkdf::Salt::new(hkdf::HKDF_SHA256, b"zonedb TLS session tickets").extract(secret);
+        let key = UnboundKey::from(master.expand(&[header], &AES_256_GCM).ok()?);
         Some((LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12])))
     }
 }
@@ -79,14 +94,18 @@ impl ProducesTickets for Tickets {
 mod tests {
     use super::*;
 
+    fn tickets(secret: &'static [u8]) -> Tickets {
+        Tickets::new(Box::new(|| secret.into()))
+    }
+
     #[test]
     fn a_ticket_opens_only_whole_with_its_secret_and_in_its_time() {
-        let (maker, other) = (Tickets::new(b"secret"), Tickets::new(b"secret"));
+        let (maker, other) = (tickets(b"secret"), tickets(b"secret"));
         let ticket = maker.seal(100, b"session").unwrap();
         let hours: Vec<_> = (0..200).filter(|&hour| other.open(hour, &ticket).is_some()).collect();
         assert_eq!(hours, Vec::from_iter(99..=112));
         assert_eq!(other.open(100, &ticket).unwrap(), b"session");
-        assert_eq!(Tickets::new(b"another").open(100, &ticket), None);
+        assert_eq!(tickets(b"another").open(100, &ticket), None);
         for index in 0..ticket.len() {
             let mut altered = ticket.clone();
             altered[index] ^= 1;
@@ -96,6 +115,6 @@ mod tests {
 
     #[test]
     fn processes_without_a_secret_share_no_key() {
-        assert_eq!(Tickets::new(b"").open(1, &Tickets::new(b"").seal(1, b"session").unwrap()), None);
+        assert_eq!(tickets(b"").open(1, &tickets(b"").seal(1, b"session").unwrap()), None);
     }
 }

@@ -1,7 +1,7 @@
 //! Clients' TLS: key exchange, resumption, new certificates, and peers that abuse the record layer.
 
 use super::Bystander;
-use crate::harness::{Cluster, PATIENCE, Process, Shape, eventually, send_signal};
+use crate::harness::{Cluster, PATIENCE, Process, SECRET, Shape, eventually, send_signal};
 use nix::sys::signal::Signal;
 use rcgen::{CertifiedKey, KeyPair};
 use ring::{aead, hkdf};
@@ -108,6 +108,22 @@ async fn a_session_from_one_process_resumes_on_another_that_has_the_same_secret(
         assert_eq!(visit(&second, &config).await.unwrap().handshake_kind(), Some(HandshakeKind::Resumed));
         assert_eq!(visit(&foreign, &config).await.unwrap().handshake_kind(), Some(HandshakeKind::Full));
     }
+}
+
+/// The bug k-tickets.
+#[tokio::test]
+async fn a_secret_that_has_been_rotated_out_neither_opens_nor_seals_a_ticket() {
+    let (mut cluster, identity) = (Cluster::start(Shape::default()).await, Identity::new());
+    let file = cluster.folder().join("secrets.toml");
+    std::fs::write(&file, "").unwrap();
+    let rotated = identity.serve(&mut cluster, &["--secrets-file", file.to_str().unwrap()]).await;
+    let (unchanged, config) = (identity.serve(&mut cluster, &[]).await, identity.client(&TLS12));
+    let kind = async |gateway| visit(gateway, &config).await.unwrap().handshake_kind().unwrap();
+    assert_eq!([kind(&unchanged).await, kind(&rotated).await], [HandshakeKind::Full, HandshakeKind::Resumed]);
+    std::fs::write(&file, format!("signing-secret = ['a new secret that is long enough', {SECRET:?}]"))
+        .unwrap();
+    rotated.wait_for_log("using new secrets").await;
+    assert_eq!([kind(&rotated).await, kind(&unchanged).await], [HandshakeKind::Full; 2]);
 }
 
 #[tokio::test]
