@@ -100,7 +100,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-3](bugs/desk-3-follower-skips-a-new-table.md) | A following feed skipped all changes to a table that was made anew | fixed |
 | [k-backup-stalls](bugs/k-backup-stalls.md) | One zone without a writer stops the moments of the whole backup | fixed |
 | [cairn-1](bugs/cairn-1-mend-keeps-the-stale-copy.md) | `restore --mend` kept a stopped zone's stale copy of a row | partly fixed |
-| [cairn-3](bugs/cairn-3-power-cut-ends-partial-moments.md) | No partial moment was stored after a power cut that left a zone without a majority | partly fixed |
+| [cairn-3](bugs/cairn-3-power-cut-ends-partial-moments.md) | No partial moment was stored after a power cut that left a zone without a majority | fixed |
+| [quill-2](bugs/quill-2-play-beside-a-lost-zone.md) | Play after a restart could not be restored if a zone had lost all its replicas | fixed |
+| [quill-3](bugs/quill-3-mend-during-snapshots.md) | `--mend` lost a row that had gone to the stopped zone while snapshots were taken | fixed |
+| [quill-5](bugs/quill-5-zone-lost-during-first-snapshots.md) | A zone that was lost during a new timeline's first snapshots ended all backing up | fixed |
 | [k-dead-letters](bugs/k-dead-letters-failed-request-leaves-no-dead-letter.md) | Beyond 4 MiB of dead letters, a failed request that nobody awaits leaves none | partly fixed |
 | [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | fixed |
 | [quorum-2](bugs/quorum-2-stop-waiting-gives-up-a-running-node.md) | `stop-waiting` gave up a node that ran and answered, and calls were then lost | fixed |
@@ -328,6 +331,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [frames-2](bugs/frames-2-nearest-k-counts-rows-in-rooms.md) | A nearest K around a point far west of the world counts the rows that go into rooms | fixed |
 | [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | open |
 | [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | partly fixed |
+| [quill-1](bugs/quill-1-log-omits-a-timeline.md) | `log --from` silently omitted a timeline that began during a zone's outage | fixed |
 | [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | partly fixed |
 | [cairn-2](bugs/cairn-2-moved-world-loads-rows-twice.md) | A moved world made rows without keys again | partly fixed |
 | [cairn-4](bugs/cairn-4-notes-displace-commands.md) | Backup agents' notes displaced every other recorded command | fixed |
@@ -834,6 +838,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [reports-1](bugs/reports-1-image-cannot-reach-s3.md) | The container image could not back up to S3, or restore from it | fixed |
 | [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | partly fixed |
 | [season-10](bugs/season-10-deleted-player-outlives-keep.md) | A deleted player outlives `--keep` after a restart of all nodes | open |
+| [x-gaps-while-writers-move](bugs/x-gaps-while-writers-move.md) | The backup of a large world had gaps in calm play | fixed |
 | [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | open |
 | [season-15](bugs/season-15-new-table-cannot-be-given-up.md) | A bad publish's new table can never be given up, if an `.orIn()` or a `t.owner()` has named it | open |
 | [season-18](bugs/season-18-two-calls-of-one-name-both-vanish.md) | Two files export calls of one name, and the game has neither | fixed |

@@ -33,4 +33,24 @@ In a world of six zones, 120 heroes each sent a coin five times a second, and ch
 | Three, of which two were killed 50 ms apart | Was consistent | 9,997 were in rows and 2,003 in messages. All 120 heroes were there |
 | One | Was refused, and then mended | 12,069 were there, since the stopped zones sent their last coins again. All 120 heroes were there |
 
-The simulator's worlds store partial moments, but it does not restore them yet.
+## One rule
+
+Testers then found five ways to lose that play: [cairn-3](bugs/cairn-3-power-cut-ends-partial-moments.md), [quill-1](bugs/quill-1-log-omits-a-timeline.md), [quill-2](bugs/quill-2-play-beside-a-lost-zone.md), [quill-3](bugs/quill-3-mend-during-snapshots.md) and [quill-5](bugs/quill-5-zone-lost-during-first-snapshots.md). Each came from a rule that was made for all shards at once: a base is complete, a timeline follows another, the logs are unbroken. A stopped shard keeps each of those from ever holding.
+
+Now each shard is judged by itself. **It is replayed from the last whole moment's base, through all that has been stored of it since, in whichever timeline.**
+
+- If its log has a hole, it goes on from its own snapshot beyond that, whether or not that base is complete. A stopped shard that has none ends at the hole.
+- So a timeline without a base stores the running shards' snapshots during an outage too, and its partial moments wait only for those.
+- An agent takes up each log where the store ends, also in a timeline without a base.
+- A shard of which nothing has been stored since the last whole moment contradicts no earlier timeline.
+
+| Other option | Why not |
+|---|---|
+| Begin each shard at its newest snapshot | It is quicker, but hides the envelopes that the stopped shard had taken, which was quill-3 |
+| Store partial moments without snapshots while no log has a hole | An agent would have to know that of its predecessors' logs too, which needs a new field in the catalog |
+
+No stored type has changed. A stopped shard's position may be the greatest number, which means all that is stored of it.
+
+One test loses a zone at each place in every sequence of three restarts, trimmed logs and slow snapshots, which makes 500 cases. The simulator restores up to 12 partial moments of each run, and reads the history up to them. Its faults lose no zone for good, so it is the first test that finds these bugs.
+
+A restore still takes longer as an outage lasts. A row that went to the stopped zone within a hole of its sender's log cannot be given back, since the store has it nowhere.

@@ -48,5 +48,5 @@ A real agent ends the fork if the shard comes back whole. The simulator has no s
 
 Seed 71000184 of `--focus migrations` fails in the same way on `2b2f7e5c`. Shard 1 commits on two nodes while the third is cut off. One of the two disks goes back and the other is wiped, and all nodes restart before the former disk returns. The shard's logs then end about 1.4 s before the backup does.
 
-A fix could let readers pass over a timeline that has no moment. That has not been tried, since it would also delay the report of a copy's agent.
-`a_restart_is_no_fork_while_a_shard_waits_for_its_disk`, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail.
+Since [quill-2](quill-2-play-beside-a-lost-zone.md), a shard forks the history only once the new timeline has some of its log. So there is no fork while it waits.
+`a_restart_is_no_fork_while_a_shard_waits_for_its_disk`, in `crates/backup/tests/moments/outages.rs`, was expected to fail until then. When the disk is back, readers refuse for up to 5 s, until the agent has stored its proof.

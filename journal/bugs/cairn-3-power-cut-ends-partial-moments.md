@@ -1,6 +1,6 @@
 # cairn-3: No partial moment was stored after a power cut that left a zone without a majority
 
-**Status:** partly fixed
+**Status:** fixed
 **Class:** lost data
 
 ## How it showed
@@ -19,15 +19,15 @@ The other option was to take a snapshot from the stopped shard's last replica. A
 
 If the newest timeline has no moment of either kind, `restore` and `verify` now say that its play is missing.
 
-## What is left
+## The rest
 
-These moments rest on an unbroken log. Each start of an agent during such an outage copies the logs again from the earlier timeline's end, and stores no later moment if the nodes have trimmed them by then. No new snapshot is taken during any outage, so a restore takes longer as it lasts.
+These moments needed an unbroken log, and each start of an agent copied it again from the earlier timeline's end. [One rule](../partial-moments.md#one-rule) has ended both.
 
 ## Test
 
 `a_restore_has_the_other_zones_play_in_timelines_that_begin_during_an_outage` and `a_restore_says_that_it_lacks_a_timeline_without_moments`, in `crates/backup/tests/moments/outages.rs`. Both were seen to fail without the fix. Passing over a copy's moment has no test.
 The finder's script holds on real processes.
-What is left has no test yet.
+`the_backup_has_the_other_zones_play_whatever_is_under_way_when_one_is_lost` covers the rest, and was seen to fail without its fix.
 
 ## Cost
 

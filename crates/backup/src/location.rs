@@ -6,13 +6,15 @@
 //! one must also have ended by then, because a copy of a running world lacks no transaction for as long as that is idle.
 //!
 //! A shard's disk may be away when a timeline begins, and come back whole. An agent then finds the last stored transaction in
-//! the shard's log, and records that the timeline continues the earlier one all the same.
+//! the shard's log, and records that the timeline continues the earlier one all the same. Until the new timeline has any log
+//! of that shard, it contradicts nothing, and follows the earlier one without that proof.
 
 use crate::branches::{add_branches, listed_ids, trunk_of};
 use crate::horizon::back;
 use crate::restore::in_gap;
 use crate::{Backup, Error, Restored, Result, Store, Target, Verified, show_time};
-use std::collections::BTreeSet;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::backup::objects::{self, Catalog, Landmark, Limit, Lineage, Segment};
 use zonedb_format::backup::{TimelineStart, Tip};
@@ -44,6 +46,8 @@ pub(crate) struct Timeline<'a> {
     outlasted: Vec<TimelineId>,
     /// The timelines whose worlds have been seen to have all that is stored of it.
     continued_by: Vec<TimelineId>,
+    /// For each start in its lineage since the last whole moment: the shards of which some log has been stored since.
+    active: BTreeMap<TimelineId, BTreeSet<usize>>,
 }
 
 /// An ancestor of the chosen timeline, whose last transactions were not seen in the logs at some start since.
@@ -68,8 +72,17 @@ impl<'a> Timeline<'a> {
                 .map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
             if lineage.is_some() || backup.last.is_some() {
                 let (lineage, limits) = (lineage.unwrap_or_default(), limits.unwrap_or_default());
-                let (outlasted, continued_by) = Default::default();
-                all.push(Self { backup, lineage, catalog, last_stamp, limits, outlasted, continued_by });
+                let (outlasted, continued_by, active) = Default::default();
+                all.push(Self {
+                    backup,
+                    lineage,
+                    catalog,
+                    last_stamp,
+                    limits,
+                    outlasted,
+                    continued_by,
+                    active,
+                });
             }
         }
         let (mut beginnings, mut proofs, mut branches) = (Vec::new(), Vec::new(), Vec::new());
@@ -98,7 +111,28 @@ impl<'a> Timeline<'a> {
             all[index].lineage = lineage;
         }
         all.iter_mut().for_each(|it| add_branches(&mut it.lineage, it.backup.timeline(), &branches));
+        (0..all.len()).for_each(|index| all[index].active = all[index].find_active(&all));
         Ok(all)
+    }
+
+    fn find_active(&self, all: &[Self]) -> BTreeMap<TimelineId, BTreeSet<usize>> {
+        let (mut active, mut shards) = (BTreeMap::new(), BTreeSet::new());
+        for start in self.lineage.starts.iter().rev() {
+            if let Some(it) = all.iter().find(|it| it.backup.timeline() == start.id) {
+                if it.backup.has_expired() || it.may_have_moments() {
+                    break;
+                }
+                let tips = it.catalog.iter().flat_map(|it| &it.tips).enumerate();
+                shards.extend(tips.filter(|(_, tip)| tip.is_some()).map(|(shard, _)| shard));
+            }
+            active.insert(start.id, shards.clone());
+        }
+        active
+    }
+
+    /// Whether the store has nothing of a shard from this start of the lineage on.
+    pub fn is_dormant(&self, start: &TimelineStart, shard: usize) -> bool {
+        self.active.get(&start.id).is_some_and(|active| !active.contains(&shard))
     }
 
     /// The time of its first moment. If an earlier release stored that, this goes back from the oldest by the time covered.
@@ -132,18 +166,31 @@ impl<'a> Timeline<'a> {
         }
     }
 
-    /// How many starts of the world lie between this timeline and the one with that lineage, if that one follows it.
-    fn distance_to(&self, later: &Lineage) -> Option<usize> {
+    /// How many starts of the world lie between this timeline and a later one, if that follows it.
+    fn distance_to(&self, later: &Self) -> Option<usize> {
+        self.distance_without(&later.lineage, |start, shard| later.is_dormant(start, shard))
+    }
+
+    /// The same for a lineage, at whose starts some shards need not have been seen.
+    fn distance_without(
+        &self,
+        later: &Lineage,
+        is_excused: impl Fn(&TimelineStart, usize) -> bool,
+    ) -> Option<usize> {
         let mut is_proved = false;
         for (distance, start) in later.starts.iter().rev().enumerate() {
             is_proved |= self.continued_by.contains(&start.id);
             if self.outlasted.contains(&start.id)
-                || !is_proved && self.unseen_at(start, later).next().is_some()
+                || !is_proved && self.unseen_at(start, later).any(|shard| !is_excused(start, shard))
             {
                 return None;
             }
             if start.parent == self.backup.timeline() {
-                return (is_proved || start.floor > self.last_stamp).then_some(distance);
+                let is_below =
+                    |(shard, it): (usize, &Limit)| it.stamp < start.floor || is_excused(start, shard);
+                let is_above_the_rest =
+                    !self.limits.is_empty() && self.limits.iter().enumerate().all(is_below);
+                return (is_proved || start.floor > self.last_stamp || is_above_the_rest).then_some(distance);
             }
         }
         None
@@ -164,7 +211,7 @@ impl<'a> Timeline<'a> {
     fn follows_all(&self, all: &[Self]) -> bool {
         let is_other =
             |it: &&Self| it.backup.timeline() != self.backup.timeline() && !it.backup.has_expired();
-        all.iter().filter(is_other).all(|other| other.distance_to(&self.lineage).is_some())
+        all.iter().filter(is_other).all(|other| other.distance_to(self).is_some())
     }
 
     pub fn covered(&self) -> Duration {
@@ -223,8 +270,8 @@ impl<'a> Location<'a> {
         };
         let chosen = all.swap_remove(index);
         let (mut chain, others): (Vec<_>, _) =
-            all.into_iter().partition(|it| it.distance_to(&chosen.lineage).is_some());
-        chain.sort_by_key(|it| it.distance_to(&chosen.lineage));
+            all.into_iter().partition(|it| it.distance_to(&chosen).is_some());
+        chain.sort_by_key(|it| it.distance_to(&chosen));
         chain.insert(0, chosen);
         Ok(Self { store, chain, others })
     }
@@ -270,7 +317,9 @@ impl<'a> Location<'a> {
                 tips: shards.into_iter().map(tip).collect(),
             })
         };
-        self.others.iter().filter_map(doubt).collect()
+        let unproved =
+            self.chain[1..].iter().filter(|it| it.distance_without(lineage, |_, _| false).is_none());
+        self.others.iter().chain(unproved).filter_map(doubt).collect()
     }
 
     /// Records that the chosen timeline lacks none of the transactions that were in doubt.
@@ -355,9 +404,20 @@ impl<'a> Location<'a> {
 
     /// Reads every object that a restore may need, and replays the whole backup.
     pub fn verify(&self) -> Result<Verified> {
-        let (chain, mut verified) = (self.readable(), Verified::default());
+        self.verify_with_progress(|_, _| {})
+    }
+
+    /// The same. After each segment, `report` is told about how many have been replayed, and of how many.
+    pub fn verify_with_progress(&self, report: impl Fn(u64, u64)) -> Result<Verified> {
+        let (chain, mut verified, done) = (self.readable(), Verified::default(), Cell::new(0));
+        let all = chain.iter().map(|it| it.backup.segment_count().saturating_sub(it.backup.first)).sum();
+        // The segments that were stored while a base was being taken are replayed twice.
+        let on_segment = || report((done.replace(done.get() + 1) + 1).min(all), all);
         for (index, timeline) in chain.iter().enumerate().rev() {
-            timeline.backup.verify(&mut verified).or_else(|error| advise(error, &chain, index))?;
+            timeline
+                .backup
+                .verify(&mut verified, &on_segment)
+                .or_else(|error| advise(error, &chain, index))?;
         }
         self.verify_partial(&mut verified).or_else(|error| advise(error, &chain, 0))?;
         Ok(verified)

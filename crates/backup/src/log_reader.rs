@@ -11,7 +11,7 @@ use crate::{Backup, Error, Location, Result, Store, show_time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use zonedb_format::backup::Tip;
-use zonedb_format::backup::objects::{self, Landmark, Segment, number_in, segment_name};
+use zonedb_format::backup::objects::{self, Landmark, PartialPoint, Segment, number_in, segment_name};
 use zonedb_format::log::Batch;
 use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::codec::{self, Malformed};
@@ -362,6 +362,8 @@ impl Location<'_> {
             let mut number = if backup.timeline() == cursor.timeline { cursor.segment } else { 0 };
             // No base that begins before this segment has an unbroken log.
             let mut intact_from = 0;
+            let partial = backup.read::<PartialPoint>(objects::PARTIAL)?.ok();
+            let partial_in = partial.map(|it| it.segment.min(backup.end().saturating_sub(1)));
             while number < backup.end() {
                 let segment = match backup.read::<Segment>(&segment_name(number))? {
                     Ok(segment) => segment,
@@ -378,14 +380,16 @@ impl Location<'_> {
                         continue;
                     }
                 };
-                // The first segments of a timeline do not say yet where every shard's log begins.
-                let has_every_shard = segment.catalog.tips.iter().all(Option::is_some);
+                // The first segments of a timeline do not say yet where every shard's log begins. One with a partial
+                // point may never say it of the stopped shards. If a hole shows there later, that page fails.
+                let is_decided = segment.catalog.tips.iter().all(Option::is_some)
+                    || cause.is_none() && partial_in == Some(number);
                 let page = ahead.page(backup.timeline(), number, segment, &mut holes)?;
                 ahead.clone_from(&page.cursor);
                 next.get_or_insert(page);
-                if has_every_shard && holes.is_empty() {
+                if is_decided && holes.is_empty() {
                     return Ok(next);
-                } else if has_every_shard {
+                } else if is_decided {
                     let broken = backup.newest_where(|it| it.first_segment < intact_from)?;
                     let low = broken.map_or(number, |it| number.max(it.segment + 1));
                     return Err(self.lost(&holes, cause.as_deref().unwrap_or(NOT_COPIED), index, low)?);

@@ -1,12 +1,15 @@
 //! Restoring the play that followed a timeline's newest moment, while some shards had no writer.
 //!
+//! One rule holds whatever was under way when they stopped: every shard is replayed from the last whole moment's base, through
+//! all that has been stored of it since, in whichever timeline. A later snapshot serves only to cross [a hole](crate::holes).
+//!
 //! The cut is found as for any point. It is consistent unless the other shards have seen transactions of a stopped shard
 //! that no replica has given to the agent. Such a cut is mended only if the operator asks, since that gives up B1.
 
 use crate::location::Timeline;
 use crate::replay::{Attempt, Culprit, Failure, flaw};
 use crate::{Backup, Error, Location, Restored, Result, Verified, show_time};
-use zonedb_format::backup::objects::{self, Defect, PartialPoint};
+use zonedb_format::backup::objects::{self, Defect, PartialPoint, Point};
 use zonedb_model::ShardId;
 
 /// An error or a warning names at most this many shards.
@@ -22,7 +25,6 @@ pub(crate) fn name_shards(shards: &[ShardId]) -> String {
 /// A world at a partial point.
 struct Partial {
     restored: Restored,
-    stopped: Vec<ShardId>,
     is_mended: bool,
     /// Where the point's timeline is in the location's chain.
     index: usize,
@@ -49,10 +51,10 @@ impl Backup<'_> {
 
 /// Whether a timeline's partial point has a transaction from after the next one began, as the original of a copy may.
 fn outlasts(partial: &PartialPoint, next: &Timeline) -> bool {
-    let limits =
-        (0..).map(ShardId).zip(&partial.limits).filter(|(shard, _)| !partial.stopped.contains(shard));
-    let last = limits.map(|(_, limit)| limit.stamp).max();
-    last >= next.lineage.starts.last().map(|start| start.floor)
+    let Some(start) = next.lineage.starts.last() else { return true };
+    let is_compared =
+        |shard: &ShardId| !partial.stopped.contains(shard) && !next.is_dormant(start, shard.0.into());
+    (0..).map(ShardId).zip(&partial.limits).any(|(shard, it)| is_compared(&shard) && it.stamp >= start.floor)
 }
 
 impl Location<'_> {
@@ -65,7 +67,7 @@ impl Location<'_> {
     fn rebuild_partial(&self) -> Attempt<Option<Partial>> {
         let recent = self.since_newest_moment();
         let Timeline { backup: first, .. } = &recent[recent.len() - 1];
-        let Some(newest) = recent[recent.len() - 1].newest() else { return Ok(None) };
+        let newest = recent[recent.len() - 1].newest();
         let mut found = None;
         for (index, timeline) in recent.iter().enumerate().rev() {
             if found.as_ref().is_some_and(|(_, partial)| outlasts(partial, timeline)) {
@@ -74,20 +76,35 @@ impl Location<'_> {
             found = timeline.backup.partial_point()?.map(|partial| (index, partial)).or(found);
         }
         let Some((index, partial)) = found else { return Ok(None) };
-        let PartialPoint { segment: number, mut point, limits, stopped, issuers } = partial;
-        let (own, whole) = (&recent[index].backup, first.point(&newest)?);
+        let PartialPoint { segment: number, point, limits, stopped, issuers } = partial;
+        let own = &recent[index].backup;
         let segment = objects::Segment { limits, issuers, ..own.segment(number)? };
-        // What has been read of a stopped shard since the last whole moment may be beyond its stored log.
-        let (restored, is_consistent) = if point.bases.is_empty() {
+        // A later base would hide what its shards had read of a stopped one, and the envelopes that they had given it.
+        let since_whole = newest.map(|newest| {
+            let whole = first.point(&newest)?;
             let sequel = Vec::from_iter(recent[index..].iter().rev().skip(1).map(|it| &it.backup));
             let before: u64 = recent[index + 1..].iter().map(|it| it.backup.segment_count()).sum();
-            (point.bases, point.surveyed_in) = (whole.bases, before + point.surveyed_in);
-            first.rebuild_point(&sequel, (before + number, segment), &point, whole.surveyed_in, &stopped)?
-        } else {
-            let recent_from = if index + 1 == recent.len() { whole.surveyed_in } else { 0 };
-            own.rebuild_point(&[], (number, segment), &point, recent_from, &stopped)?
+            let point =
+                Point { bases: whole.bases, surveyed_in: before + point.surveyed_in, ..point.clone() };
+            first.rebuild_point(
+                &sequel,
+                (before + number, segment.clone()),
+                &point,
+                whole.surveyed_in,
+                &stopped,
+            )
+        });
+        let from_own_base = || own.rebuild_point(&[], (number, segment.clone()), &point, 0, &stopped);
+        let (restored, is_consistent) = match since_whole {
+            Some(Err(Failure::Flaw(why, _))) if !point.bases.is_empty() => {
+                let (mut restored, is_consistent) = from_own_base()?;
+                restored.warnings.push(format!("{why}, so later snapshots were used"));
+                (restored, is_consistent)
+            }
+            Some(rebuilt) => rebuilt?,
+            None => from_own_base()?,
         };
-        Ok(Some(Partial { restored, stopped, is_mended: !is_consistent, index }))
+        Ok(Some(Partial { restored, is_mended: !is_consistent, index }))
     }
 
     /// A warning if the world has run in a later timeline than the one at this index of the chain.
@@ -121,11 +138,11 @@ impl Location<'_> {
         let warning = |clause| format!("WARNING: {clause}.");
         match self.rebuild_partial() {
             Ok(None) => verified.partial = self.unstored_timeline().map(warning),
-            Ok(Some(Partial { restored, stopped, is_mended, index })) => {
+            Ok(Some(Partial { restored, is_mended, index })) => {
                 let (time, flag) = (show_time(restored.time), if is_mended { " with --mend" } else { "" });
                 verified.partial = Some(format!(
                     "No writer of {} was found since. The other shards can be restored to {time}{flag}.{}",
-                    name_shards(&stopped),
+                    name_shards(&restored.stopped),
                     self.unstored_after(index).map(|it| format!(" {}", warning(it))).unwrap_or_default()
                 ));
             }
@@ -139,17 +156,17 @@ impl Location<'_> {
     pub(crate) fn restore_partial(&self, may_mend: bool) -> Result<Option<Restored>> {
         let why = match self.rebuild_partial() {
             Ok(None) => return Ok(None),
-            Ok(Some(Partial { restored, stopped, is_mended: true, .. })) if !may_mend => format!(
+            Ok(Some(Partial { restored, is_mended: true, .. })) if !may_mend => format!(
                 "the backup has play up to {}, when {} had no writer, but lacks transactions there that other shards \
                  had seen. --mend restores that play with each row once, though a message may then run twice or a row \
                  be missing. --at gives it up",
                 show_time(restored.time),
-                name_shards(&stopped)
+                name_shards(&restored.stopped)
             ),
-            Ok(Some(Partial { mut restored, stopped, index, .. })) => {
+            Ok(Some(Partial { mut restored, index, .. })) => {
                 restored.warnings.insert(0, format!(
                     "the backup had found no writer of {} by this moment, so the last calls there may be missing",
-                    name_shards(&stopped)
+                    name_shards(&restored.stopped)
                 ));
                 restored.warnings.extend(self.unstored_after(index));
                 self.mention_unreadable(&mut restored.warnings);

@@ -1,15 +1,20 @@
 //! Rebuilding shards from a base and the segments after it, and bringing them to a consistent cut.
+//!
+//! Each shard's log is applied by itself, so the work is spread over threads. Only the few batches by which a shard is rolled
+//! forward for another's sake are applied in turn.
 
+use crate::reader::Found;
 use crate::store::in_parallel;
 use crate::{Backup, Error, Store};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
 use zonedb_format::backup::objects::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
 use zonedb_format::log::Batch;
 use zonedb_format::shard::mail::Envelope;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
-use zonedb_model::{Frontier, Grid, ShardId, codec, rare};
+use zonedb_model::{Frontier, Grid, Position, ShardId, codec, rare};
 use zonedb_shard::{Prerequisite, Shard};
 
 /// Why a point cannot be restored.
@@ -81,8 +86,18 @@ impl Backup<'_> {
     /// One shard of a base.
     pub(crate) fn snapshot(&self, grid: Grid, base: &Base, shard: ShardId) -> Attempt<Shard> {
         let name = base.snapshot_name(shard);
+        self.snapshot_named(grid, &name, shard)?
+            .map_err(|it| flaw(&name, it, Culprit::Base(base.first_segment)))
+    }
+
+    pub(crate) fn snapshot_named(
+        &self,
+        grid: Grid,
+        name: &str,
+        shard: ShardId,
+    ) -> Result<Found<Shard>, Error> {
         let decode = |image: Bytes| Shard::restore(shard, grid, &image).map_err(|_| Defect::Damaged);
-        self.read(&name)?.and_then(decode).map_err(|it| flaw(&name, it, Culprit::Base(base.first_segment)))
+        Ok(self.read(name)?.and_then(decode))
     }
 
     /// Loads a base, and gives `visit` each segment from the base's first through `last`, with its batches queued.
@@ -98,28 +113,15 @@ impl Backup<'_> {
         let load = |shard: &ShardId| self.snapshot(grid, base, *shard);
         let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
-        let queues = shards.iter().map(|_| VecDeque::new()).collect();
-        let (limits, reads, forgotten) = (Vec::new(), Frontier::default(), BTreeMap::new());
-        let (stopped, taken_by_stopped) = Default::default();
-        let mut replay = Replay {
-            grid,
-            shards,
-            queues,
-            segment: 0,
-            limits,
-            recent_from: 0,
-            reads,
-            forgotten,
-            stopped,
-            taken_by_stopped,
-        };
+        let tracks = shards.iter().map(|_| Track::default()).collect();
+        let mut replay = Replay { grid, threads, shards, tracks, bounds: Bounds::default() };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         for numbers in numbers.chunks(threads) {
             for (number, segment) in
                 numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment_with(sequel, *it)))
             {
                 let Segment { point, logs, catalog, limits, .. } = segment?;
-                (replay.segment, replay.limits) = (*number, limits);
+                (replay.bounds.segment, replay.bounds.limits) = (*number, limits);
                 logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, &batches))?;
                 visit(&mut replay, point.zip(catalog.newest))?;
             }
@@ -131,31 +133,42 @@ impl Backup<'_> {
 /// A dependency, after the shard that has it and the shard that must meet it.
 type Wanted = (ShardId, ShardId, Prerequisite);
 
-fn wanted_by(dependent: &Shard) -> impl Iterator<Item = Wanted> {
-    dependent.dependencies().into_iter().map(|(shard, dependency)| (dependent.id(), shard, dependency))
-}
-
 /// Every shard of a world, each with the batches that have been read and not yet applied.
 pub struct Replay {
-    grid: Grid,
+    pub grid: Grid,
+    threads: usize,
     pub shards: Vec<Shard>,
-    /// By shard. Each batch is with the number of its segment.
-    queues: Vec<VecDeque<(u64, Batch)>>,
+    /// By shard.
+    tracks: Vec<Track>,
+    pub bounds: Bounds,
+}
+
+/// How far a replay may go, and what it must note on the way.
+#[derive(Default)]
+pub struct Bounds {
     /// The segment that was read last, and the limits of its point.
     segment: u64,
     pub limits: Vec<Limit>,
     /// What the batches of earlier segments read in other shards is taken to be in the cut already.
     pub recent_from: u64,
-    /// The positions of other shards that transactions have read, and that the cut may still lack.
-    reads: Frontier,
-    /// By sender and receiver: the last envelope that has been forgotten, if the cut may still lack its taking.
-    forgotten: BTreeMap<(ShardId, ShardId), Prerequisite>,
-    /// The shards whose stored logs may end early, and the envelopes to them that their senders have recently forgotten.
+    /// The shards whose stored logs may end early.
     pub stopped: Vec<ShardId>,
-    pub taken_by_stopped: Vec<Envelope>,
 }
 
-impl Replay {
+/// What a replay keeps beside one shard's state.
+#[derive(Default)]
+struct Track {
+    /// Each batch is with the number of its segment.
+    queue: VecDeque<(u64, Batch)>,
+    /// The positions of other shards that its transactions have read, and that the cut may still lack.
+    reads: Frontier,
+    /// By receiver: the last envelope that it has forgotten, if the cut may still lack its taking.
+    forgotten: BTreeMap<ShardId, Prerequisite>,
+    /// The envelopes to stopped shards that it has recently forgotten.
+    taken_by_stopped: Vec<Envelope>,
+}
+
+impl Bounds {
     fn inconsistent(&self, segment: u64, why: String) -> Failure {
         Failure::Flaw(
             format!("{why}, as of the backup's `{}`", segment_name(segment)),
@@ -163,56 +176,29 @@ impl Replay {
         )
     }
 
-    /// A shard that was added to the world after the base began empty.
-    fn index_of(&mut self, shard: ShardId) -> usize {
-        while self.shards.len() <= usize::from(shard.0) {
-            self.shards.push(Shard::new(ShardId(self.shards.len() as u16), self.grid));
-            self.queues.push(VecDeque::new());
-        }
-        shard.0.into()
-    }
-
-    fn queue(&mut self, shard: ShardId, batches: &[u8]) -> Attempt<()> {
-        let index = self.index_of(shard);
-        for batch in codec::each::<Batch>(batches) {
-            let batch = batch.ok().filter(|it| it.count > 0 && it.first.0 < u64::MAX / 2);
-            let malformed = || self.inconsistent(self.segment, format!("shard {shard}'s log cannot be read"));
-            let batch = batch.ok_or_else(malformed)?;
-            // The log of a base's first segments begins before its snapshots. In a timeline without a base, each agent
-            // takes it up anew.
-            let end = self.queues[index].back().map_or(self.shards[index].position(), |(_, it)| it.last());
-            if batch.last() > end {
-                self.queues[index].push_back((self.segment, batch));
-            }
-        }
-        Ok(())
-    }
-
     /// Applies a shard's next batch.
-    fn step(&mut self, index: usize) -> Attempt<()> {
-        let at = self.shards[index].position();
-        let Some((segment, batch)) = self.queues[index].pop_front() else {
-            let why = format!("the log of shard {index} ends at position {at}, and more of it is needed");
+    fn apply_next(&self, shard: &mut Shard, track: &mut Track) -> Attempt<()> {
+        let (id, at) = (shard.id(), shard.position());
+        let Some((segment, batch)) = track.queue.pop_front() else {
+            let why = format!("the log of shard {id} ends at position {at}, and more of it is needed");
             return Err(self.inconsistent(self.segment, why));
         };
         if segment >= self.recent_from {
-            let sender = &self.shards[index];
-            for envelope in sender.forgotten_in(&batch) {
-                let taken = Prerequisite::Taken(envelope.seq, envelope.stamp);
-                self.forgotten.insert((sender.id(), envelope.to), taken);
+            for envelope in shard.forgotten_in(&batch) {
+                track.forgotten.insert(envelope.to, Prerequisite::Taken(envelope.seq, envelope.stamp));
                 if self.stopped.contains(&envelope.to) {
-                    self.taken_by_stopped.push(envelope);
+                    track.taken_by_stopped.push(envelope);
                 }
             }
         }
-        if self.shards[index].apply(&batch).is_err() {
+        if shard.apply(&batch).is_err() {
             return Err(
-                self.inconsistent(segment, format!("shard {index}'s log does not fit its position {at}"))
+                self.inconsistent(segment, format!("shard {id}'s log does not fit its position {at}"))
             );
         }
         if segment >= self.recent_from {
             for story in batch.stories().flatten() {
-                story.reads.iter().for_each(|(shard, position)| self.reads.raise(shard, position));
+                story.reads.iter().for_each(|(shard, position)| track.reads.raise(shard, position));
             }
         }
         Ok(())
@@ -222,36 +208,142 @@ impl Replay {
     fn is_late(&self, index: usize, batch: &Batch) -> bool {
         self.limits.get(index).is_some_and(|limit| batch.last() > limit.position || batch.stamp > limit.stamp)
     }
+}
 
-    /// Applies the queued batches that were copied before the point's survey began.
-    pub fn advance(&mut self, point: &Point) -> Attempt<()> {
-        for (index, position) in point.positions.iter().enumerate().take(self.shards.len()) {
-            let is_early =
-                |(segment, batch): &(u64, Batch)| *segment < point.surveyed_in && batch.last() <= *position;
-            while self.queues[index].front().is_some_and(is_early) {
-                self.step(index)?;
+impl Replay {
+    /// A shard that was added to the world after the base began empty.
+    fn index_of(&mut self, shard: ShardId) -> usize {
+        while self.shards.len() <= usize::from(shard.0) {
+            self.shards.push(Shard::new(ShardId(self.shards.len() as u16), self.grid));
+            self.tracks.push(Track::default());
+        }
+        shard.0.into()
+    }
+
+    fn queue(&mut self, shard: ShardId, batches: &[u8]) -> Attempt<()> {
+        let index = self.index_of(shard);
+        for batch in codec::each::<Batch>(batches) {
+            let batch = batch.ok().filter(|it| it.count > 0 && it.first.0 < u64::MAX / 2);
+            let malformed = || {
+                self.bounds.inconsistent(self.bounds.segment, format!("shard {shard}'s log cannot be read"))
+            };
+            let batch = batch.ok_or_else(malformed)?;
+            // The log of a base's first segments begins before its snapshots. In a timeline without a base, each agent
+            // takes it up anew.
+            let queue = &mut self.tracks[index].queue;
+            let end = queue.back().map_or(self.shards[index].position(), |(_, it)| it.last());
+            if batch.last() > end {
+                queue.push_back((self.bounds.segment, batch));
             }
         }
         Ok(())
+    }
+
+    fn step(&mut self, index: usize) -> Attempt<()> {
+        self.bounds.apply_next(&mut self.shards[index], &mut self.tracks[index])
+    }
+
+    /// Applies each shard's batches while `is_due` holds for its index, its position and its next batch. Returns whether
+    /// there were any.
+    fn step_all(
+        &mut self,
+        is_due: impl Fn(&Bounds, usize, Position, Option<&(u64, Batch)>) -> bool + Sync,
+    ) -> Attempt<bool> {
+        let Self { shards, tracks, bounds, threads, .. } = self;
+        let is_due = |shard: &Shard, track: &Track| {
+            is_due(bounds, shard.id().0.into(), shard.position(), track.queue.front())
+        };
+        let due = shards.iter_mut().zip(tracks).filter(|(shard, track)| is_due(shard, track));
+        let due = Vec::from_iter(due.map(Mutex::new));
+        let applied = in_parallel(*threads, &due, |it| {
+            let (shard, track) = &mut *it.lock().expect("only one thread takes this lock");
+            while is_due(shard, track) {
+                bounds.apply_next(shard, track)?;
+            }
+            Ok(())
+        });
+        applied.into_iter().try_fold(false, |_, it| it.map(|()| true))
+    }
+
+    /// The envelopes to stopped shards that their senders have recently forgotten.
+    pub fn taken_by_stopped(&mut self) -> Vec<Envelope> {
+        self.tracks.iter_mut().flat_map(|it| std::mem::take(&mut it.taken_by_stopped)).collect()
+    }
+
+    /// The last position of the first hole in a shard's queued log, which should reach `wanted`.
+    pub fn hole(&self, index: usize, wanted: Position) -> Option<Position> {
+        let mut end = self.shards[index].position();
+        for (_, batch) in &self.tracks[index].queue {
+            if batch.first.0 > end.0 + 1 {
+                return Some(Position(batch.first.0 - 1));
+            }
+            end = batch.last();
+        }
+        (end < wanted).then_some(wanted)
+    }
+
+    /// Applies a shard's log up to its hole. It goes on from a snapshot that is beyond that, or else ends there.
+    pub fn cross_hole(&mut self, index: usize, snapshot: Option<Shard>) -> Attempt<()> {
+        let follows = |it: &Self| {
+            it.tracks[index]
+                .queue
+                .front()
+                .is_some_and(|next| next.1.first.0 == it.shards[index].position().0 + 1)
+        };
+        while follows(self) {
+            self.step(index)?;
+        }
+        self.tracks[index]
+            .queue
+            .retain(|(_, batch)| snapshot.as_ref().is_some_and(|it| batch.last() > it.position()));
+        snapshot.into_iter().for_each(|it| self.shards[index] = it);
+        Ok(())
+    }
+
+    /// The dependencies of these shards that are not met, and those that are `lost`.
+    fn unmet(&self, dependents: &[usize], lost: &[Wanted]) -> Vec<Wanted> {
+        let (shards, tracks) = (Vec::from_iter(self.shards.iter().map(Shard::cut_view)), &self.tracks);
+        let is_open = |wanted: &Wanted| {
+            let (of, on, what) = *wanted;
+            lost.contains(wanted) || !shards.get(usize::from(on.0)).is_some_and(|it| it.meets(of, what))
+        };
+        let of_one = |&index: &usize| {
+            let (shard, Track { reads, forgotten, .. }) = (&shards[index], &tracks[index]);
+            let reads = reads.iter().map(|(on, position)| (on, Prerequisite::Reached(position)));
+            let all = shard.dependencies().into_iter().chain(reads).chain(forgotten.clone());
+            Vec::from_iter(all.map(|(on, what)| (ShardId(index as u16), on, what)).filter(is_open))
+        };
+        in_parallel(self.threads, dependents, of_one).concat()
+    }
+
+    /// Applies the queued batches that were copied before the point's survey began.
+    pub fn advance(&mut self, point: &Point) -> Attempt<()> {
+        let is_early = |_: &Bounds, index: usize, _, next: Option<&(u64, Batch)>| {
+            let both = next.zip(point.positions.get(index));
+            both.is_some_and(|((segment, batch), end)| *segment < point.surveyed_in && batch.last() <= *end)
+        };
+        self.step_all(is_early).map(drop)
     }
 
     /// Brings the shards to the point's positions. What they depended on before its survey began had been committed by then,
     /// so the positions have it. It returns the dependencies for which they do not: those are on lost transactions.
     fn reach(&mut self, point: &Point) -> Attempt<Vec<Wanted>> {
         self.advance(point)?;
-        let mut lost = Vec::from_iter(self.shards.iter().flat_map(wanted_by));
         // By the same reasoning, the positions have the takings of all that has been forgotten so far, unless they are lost.
-        self.forgotten.clear();
-        for (shard, position) in (0..).map(ShardId).zip(&point.positions) {
-            let index = self.index_of(shard);
-            while self.shards[index].position() < *position
-                && !self.queues[index].front().is_some_and(|(_, batch)| self.is_late(index, batch))
-            {
-                self.step(index)?;
-            }
-        }
+        self.tracks.iter_mut().for_each(|it| it.forgotten.clear());
+        let mut lost = self.unmet(&Vec::from_iter(0..self.shards.len()), &[]);
+        self.index_of(ShardId(point.positions.len().saturating_sub(1) as u16));
+        self.step_all(|bounds, index, at, next| {
+            point.positions.get(index).is_some_and(|end| at < *end)
+                && match next {
+                    Some((_, batch)) => !bounds.is_late(index, batch),
+                    None => !bounds.stopped.contains(&ShardId(index as u16)),
+                }
+        })?;
         let shards = &self.shards;
-        lost.retain(|&(of, on, what)| shards.get(usize::from(on.0)).is_some_and(|it| !it.meets(of, what)));
+        lost.retain(|&(of, on, what)| {
+            shards.get(usize::from(on.0)).is_some_and(|it| !it.cut_view().meets(of, what))
+        });
         Ok(lost)
     }
 
@@ -275,17 +367,12 @@ impl Replay {
             return Ok(true);
         }
         loop {
-            let (last, mut has_moved) = (self.shards.iter().map(Shard::stamp).max(), false);
-            // Format 1 has no limits.
-            for index in 0..self.shards.len().min(self.limits.len()) {
-                while self.queues[index]
-                    .front()
-                    .is_some_and(|(_, it)| Some(it.stamp) < last && !self.is_late(index, it))
-                {
-                    self.step(index)?;
-                    has_moved = true;
-                }
-            }
+            let last = self.shards.iter().map(Shard::stamp).max();
+            let has_moved = self.step_all(|bounds, index, _, next| {
+                // Format 1 has no limits.
+                index < bounds.limits.len()
+                    && next.is_some_and(|(_, it)| Some(it.stamp) < last && !bounds.is_late(index, it))
+            })?;
             if !has_moved || !self.meet_dependencies(&[])? {
                 return Ok(!has_moved);
             }
@@ -298,15 +385,11 @@ impl Replay {
         // Each pass looks again at the shards that the one before has moved.
         let mut moved = vec![true; self.shards.len()];
         while moved.contains(&true) {
-            let dependents = self.shards.iter().zip(&moved).filter(|(_, moved)| **moved).map(|(it, _)| it);
-            let mut wanted = Vec::from_iter(dependents.flat_map(wanted_by));
-            let reads = std::mem::take(&mut self.reads);
-            wanted.extend(
-                reads.iter().map(|(shard, position)| (shard, shard, Prerequisite::Reached(position))),
-            );
-            wanted.extend(
-                std::mem::take(&mut self.forgotten).into_iter().map(|((from, to), it)| (from, to, it)),
-            );
+            let dependents = Vec::from_iter((0..moved.len()).filter(|index| moved[*index]));
+            let wanted = self.unmet(&dependents, lost);
+            for track in &mut self.tracks {
+                (track.reads, track.forgotten) = Default::default();
+            }
             moved.fill(false);
             for (dependent, shard, dependency) in wanted {
                 let is_skipped = matches!(dependency, Prerequisite::Received(_) | Prerequisite::Taken(..))
@@ -327,8 +410,9 @@ impl Replay {
 
     fn can_meet(&mut self, dependent: ShardId, shard: ShardId, dependency: Prerequisite) -> bool {
         let index = self.index_of(shard);
-        let mut timely = self.queues[index].iter().take_while(|(_, batch)| !self.is_late(index, batch));
-        self.shards[index].meets(dependent, dependency)
+        let mut timely =
+            self.tracks[index].queue.iter().take_while(|(_, batch)| !self.bounds.is_late(index, batch));
+        self.shards[index].cut_view().meets(dependent, dependency)
             || timely.any(|(_, batch)| dependency.is_met_by(dependent, batch))
     }
 
@@ -341,7 +425,7 @@ impl Replay {
     ) -> Attempt<bool> {
         let index = self.index_of(shard);
         let before = self.shards[index].position();
-        while !self.shards[index].meets(dependent, dependency) {
+        while !self.shards[index].cut_view().meets(dependent, dependency) {
             self.step(index)?;
         }
         Ok(self.shards[index].position() > before)

@@ -1,5 +1,6 @@
 //! Choosing a restore point and rebuilding the world at it. Nothing here changes a cluster.
 
+use crate::holes::Holes;
 use crate::replay::{Attempt, Culprit, Failure, no_point};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::objects::{Landmark, Point, Segment};
@@ -41,6 +42,8 @@ pub struct Restored {
     pub game: Game,
     /// Every shard, in order.
     pub shards: Vec<Shard>,
+    /// Those that had no writer, if the moment is a partial one.
+    pub stopped: Vec<ShardId>,
     /// Damage that was met and worked around.
     pub warnings: Vec<String>,
 }
@@ -58,6 +61,7 @@ impl Restored {
             game_version,
             game,
             shards,
+            stopped: Vec::new(),
             warnings,
         };
         restored.warnings.extend(zonedb_shard::reconcile(&mut restored.shards));
@@ -227,11 +231,14 @@ impl Backup<'_> {
         let (world, mut failure) = (segment.catalog.world, None);
         for base in point.bases.iter().filter(|base| base.first_segment >= self.first) {
             let settle = || {
+                let mut holes = (!stopped.is_empty()).then(|| Holes::new(self, sequel, base)).transpose()?;
                 let mut replay = self.replay(world.grid, base, (sequel, number), |replay, _| {
-                    (replay.recent_from, replay.stopped) = (recent_from, stopped.to_vec());
+                    (replay.bounds.recent_from, replay.bounds.stopped) = (recent_from, stopped.to_vec());
+                    holes.iter_mut().try_for_each(|it| it.cross(replay, point, false))?;
                     replay.advance(point)
                 })?;
-                replay.limits.clone_from(&segment.limits);
+                holes.iter_mut().try_for_each(|it| it.cross(&mut replay, point, true))?;
+                replay.bounds.limits.clone_from(&segment.limits);
                 replay.settle(point).map(|is_consistent| (replay, is_consistent))
             };
             let replayed = settle().and_then(|(mut replay, is_consistent)| {
@@ -244,7 +251,8 @@ impl Backup<'_> {
             });
             match replayed {
                 Ok((mut replay, is_consistent)) => {
-                    zonedb_shard::send_again(&mut replay.shards, replay.taken_by_stopped);
+                    let taken = replay.taken_by_stopped();
+                    zonedb_shard::send_again(&mut replay.shards, taken);
                     let (game_version, game) =
                         sequel.last().unwrap_or(&self).game_for(point, &replay.shards)?;
                     let mut warnings = match failure {
@@ -268,6 +276,7 @@ impl Backup<'_> {
                             game_version,
                             game,
                             shards,
+                            stopped: stopped.to_vec(),
                             warnings,
                         },
                         is_consistent,

@@ -82,7 +82,9 @@ impl Resumption {
                 found => found.map(|()| it.time),
             })?;
         let (mut predecessor, mut parents) = (None, starts.iter().rev().map(|start| start.parent));
-        let mut earlier_tips = Vec::new();
+        // An earlier agent may have stored some of this timeline's logs, and no base.
+        let is_unbased = catalog.newest.is_none() && catalog.bases.is_empty();
+        let mut earlier_tips = if is_unbased { catalog.tips.clone() } else { Vec::new() };
         while catalog.newest.is_none() && predecessor.is_none() {
             if earlier.is_empty() {
                 let Some(parent) = parents.next() else { break };

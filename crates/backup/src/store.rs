@@ -107,7 +107,7 @@ impl Store for Folder<'_> {
 
 /// Maps `items` on up to `threads` threads, and keeps their order.
 pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    if threads <= 1 {
+    if threads <= 1 || items.len() <= 1 {
         return items.iter().map(work).collect();
     }
     let next = AtomicUsize::new(0);

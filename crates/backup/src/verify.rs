@@ -30,7 +30,7 @@ type Moments = Vec<(Timestamp, std::time::Duration)>;
 impl Backup<'_> {
     /// Reads every object that a restore may need, replays the timeline and adds it to `verified`. At each point it finds
     /// the consistent cut, and at the last point of each base it also checks that no row is in two places.
-    pub(crate) fn verify(&self, verified: &mut Verified) -> Result<()> {
+    pub(crate) fn verify(&self, verified: &mut Verified, on_segment: &dyn Fn()) -> Result<()> {
         let (mut flaws, mut moments, mut rows) = (Vec::new(), Moments::new(), None);
         let mut note = |attempt: Attempt<()>| match attempt {
             Err(Failure::Error(error)) => Err(error),
@@ -43,7 +43,7 @@ impl Backup<'_> {
         self.last.into_iter().try_for_each(|last| note(self.segment(last).map(drop)))?;
         let mut next = self.catalog()?.and_then(|catalog| catalog.newest);
         while let Some(last) = next {
-            let attempt = self.verify_base(&last, &mut verified.warnings);
+            let attempt = self.verify_base(&last, &mut verified.warnings, on_segment);
             // An agent deletes what expires meanwhile. That is older than all which has been verified so far.
             if attempt.is_err() && last.first_segment < self.first_unexpired()? {
                 break;
@@ -82,7 +82,12 @@ impl Backup<'_> {
     }
 
     /// Restores every point whose newest base is that of `last`. Returns them, and the number of rows at `last`.
-    fn verify_base(&self, last: &Landmark, warnings: &mut Vec<String>) -> Attempt<(Moments, usize)> {
+    fn verify_base(
+        &self,
+        last: &Landmark,
+        warnings: &mut Vec<String>,
+        on_segment: &dyn Fn(),
+    ) -> Attempt<(Moments, usize)> {
         let flaw = |why: String| Failure::Flaw(why, Culprit::Segment(last.segment));
         let segment = self.segment(last.segment)?;
         let base = segment.point.as_ref().and_then(|point| point.bases.first());
@@ -90,6 +95,7 @@ impl Backup<'_> {
         let (mut moments, mut games, mut broken_at) = (Moments::new(), Vec::new(), None);
         let mut replay =
             self.replay(segment.catalog.world.grid, base, (&[], last.segment), |replay, found| {
+                on_segment();
                 let found = found.filter(|(point, _)| point.bases.first() == Some(base));
                 let Some((point, landmark)) = found else { return Ok(()) };
                 if !replay.settle(&point)? {

@@ -40,7 +40,7 @@ pub use admin::loads::check_timers;
 pub use limits::Limits;
 pub use outputs::{Held, News, Reception};
 pub use presence::gateways::Gateways;
-pub use restore::cut::{Prerequisite, rows_at_cut};
+pub use restore::cut::{CutView, Prerequisite, rows_at_cut};
 pub use restore::holdings::{
     held_jobs, last_effects_at_cut, last_period_at_cut, messages_at_cut, online_at_cut, timers_at_cut,
     turns_at_cut,

@@ -22,6 +22,9 @@ use zonedb_node::Node;
 pub const AGENT: Peer = Peer::Operator(3);
 /// The chance of each of the agent's own faults in each round of a storm.
 const FAULT_CHANCE: f64 = 0.006;
+/// One partial moment in so many is restored, up to so many in a run.
+const PARTIAL_KEPT_EVERY: u64 = 3;
+const PARTIAL_KEPT_MAX: usize = 12;
 
 /// The agent's process and its store.
 #[derive(Default)]
@@ -44,6 +47,9 @@ pub struct SimBackup {
     excused: BTreeSet<usize>,
     /// One of those has told an agent that it lacks a log.
     may_have_a_gap: bool,
+    /// The store as it was after some of the uploads that added a partial moment.
+    pub partial_stores: Vec<MemoryStore>,
+    partial_count: u64,
     /// When each survey began.
     surveys: Vec<Timestamp>,
 }
@@ -100,6 +106,18 @@ impl SimBackup {
         }
     }
 
+    /// A later moment will supersede the partial one, so it is judged on a copy.
+    fn keep_partial_store(&mut self) {
+        if self.partial_count.is_multiple_of(PARTIAL_KEPT_EVERY)
+            && self.partial_stores.len() < PARTIAL_KEPT_MAX
+        {
+            let copy = MemoryStore::default();
+            copy.objects().clone_from(&self.store.objects());
+            self.partial_stores.push(copy);
+        }
+        self.partial_count += 1;
+    }
+
     /// Notes whether a node that has had its turn may lack logs that the store lacks too.
     pub fn watch(&mut self, index: usize, node: &Node) {
         let metrics = node.metrics();
@@ -114,8 +132,12 @@ impl SimBackup {
     }
 }
 
+/// Whether it begins a survey. A node that is asked again is not told the status.
 fn is_survey(effect: &Effect) -> bool {
-    matches!(effect, Effect::Send(_, Message::Order { order: Order::Backup(BackupOrder::Survey(_)), .. }))
+    matches!(
+        effect,
+        Effect::Send(_, Message::Order { order: Order::Backup(BackupOrder::Survey(Some(_))), .. })
+    )
 }
 
 impl Sim {
@@ -213,6 +235,9 @@ impl Sim {
         let is_down = self.now < backup.store_down_until;
         // A store that is failing may take an object and not say so.
         let stored = (!is_down || self.dice.chance(0.2)).then(|| upload.store(&backup.store));
+        if matches!(stored, Some(Ok(_))) && upload.has_partial_point() {
+            backup.keep_partial_store();
+        }
         let Some(agent) = backup.agent.as_mut().filter(|_| life == backup.life) else { return };
         match stored {
             Some(Err(Error::Superseded)) => backup.agent = None,

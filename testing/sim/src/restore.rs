@@ -16,14 +16,14 @@ use crate::sim::{EPOCH, Sim, trace};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use zonedb_backup::{Location, Restored, Target, Verified};
+use zonedb_backup::{Location, MemoryStore, Restored, Target, Verified};
 use zonedb_checker::ShardLog;
 use zonedb_format::backup::{BackupOrder, BackupResponse, Piece, StagedPiece};
 use zonedb_format::log::{Cause, Receipt};
 use zonedb_format::map::{Map, World};
 use zonedb_format::operator::{Order, Response};
 use zonedb_format::{Message, Peer};
-use zonedb_model::{HistoryId, Seq, ShardId, Timestamp};
+use zonedb_model::{HistoryId, Position, Seq, ShardId, Timestamp, rare};
 
 pub const RESTORER: Peer = Peer::Operator(4);
 /// How many moments of a backup are held against the logs, and how many of those are then run.
@@ -56,6 +56,10 @@ impl Sim {
         self.backup
             .check_history(&backup, logs, &newest, committed)
             .map_err(|why| format!("the history is unsound (HI3): {why}"))?;
+        for store in std::mem::take(&mut self.backup.partial_stores) {
+            self.check_partial(&store, logs, committed)
+                .map_err(|why| format!("a partial moment is unsound (B2): {why}"))?;
+        }
         let mut runs = Vec::new();
         for _ in 0..MOMENTS_CHECKED {
             let time = self.dice.pick(&moments);
@@ -74,6 +78,40 @@ impl Sim {
             }
         }
         Ok(runs)
+    }
+
+    /// The store's partial moment can be restored, and the history reaches it. Each shard that had a writer has all that it owes.
+    fn check_partial(
+        &self,
+        store: &MemoryStore,
+        logs: &[ShardLog],
+        committed: impl Fn(ShardId) -> Option<Position>,
+    ) -> Result<(), String> {
+        let backup = Location::open(store, None).map_err(|why| why.to_string())?;
+        let mut restored = backup.restore(Target::Mended).map_err(|why| why.to_string())?;
+        // An upload of an agent that was killed may have landed after a later moment.
+        if restored.stopped.is_empty() {
+            return Ok(());
+        }
+        rare!("backup: a partial moment was restored");
+        let running = restored.shards.iter().zip(logs).filter(|(it, _)| !restored.stopped.contains(&it.id()));
+        for (shard, log) in running {
+            let owed = log
+                .commit_times
+                .iter()
+                .filter(|(_, at)| Timestamp(EPOCH.0 + at.0) + SURVEYS_WITHIN < restored.time);
+            if let Some(position) = owed.map(|(position, _)| *position).find(|it| *it > shard.position()) {
+                return Err(format!("the cut of {:?} lacks {}@{position}", restored.time, shard.id()));
+            }
+        }
+        if backup.restore(Target::Latest).is_ok() {
+            check_messages(&restored, logs)?;
+        } else {
+            // Mending moves a stopped shard past the positions that the backup lacks.
+            restored.shards.retain(|it| !restored.stopped.contains(&it.id()));
+        }
+        // The history begins at the first whole moment.
+        backup.newest().map_or(Ok(()), |_| self.backup.check_history(&backup, logs, &restored, committed))
     }
 
     /// The cut has all that was committed before the `previous` moment, and before its own first survey began.

@@ -385,6 +385,7 @@ fn worlds_that_are_backed_up_under_faults_are_restored_and_run_on() {
         "backup: a shard was rolled forward to make a cut consistent",
         "backup: a log was trimmed before it was copied",
         "backup: a gap was recorded",
+        "backup: a partial moment was restored",
     ] {
         assert!(summary.rare[path].0 > 0, "{summary}");
     }

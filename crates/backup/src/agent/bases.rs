@@ -3,7 +3,7 @@
 use super::logs::Source;
 use super::upload::Object;
 use super::{ANSWER_WITHIN, Agent, RETRY_AFTER};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 use zonedb_format::backup::objects::Base;
 use zonedb_format::backup::{BackupOrder, SnapshotPage};
@@ -30,8 +30,8 @@ pub struct NewBase {
     /// The shards that have not been begun.
     waiting: VecDeque<Wanted>,
     transfers: Vec<Transfer>,
-    /// How many snapshots are not yet in the store.
-    unstored: usize,
+    /// The indexes of the shards whose snapshots are not yet in the store.
+    pub unstored: BTreeSet<usize>,
 }
 
 struct Wanted {
@@ -74,7 +74,7 @@ impl NewBase {
     /// How many snapshots are stored, and how many there will be.
     pub fn progress(&self) -> (usize, usize) {
         let all = usize::from(self.base.shard_count);
-        (all - self.unstored, all)
+        (all - self.unstored.len(), all)
     }
 }
 
@@ -94,12 +94,15 @@ impl Agent {
         }
         let wanted =
             (0..).map(ShardId).zip(&self.catalog.tips).zip(&self.sources).map(|((shard, tip), source)| {
-                Wanted { shard, at_least: tip.unwrap_or(source.committed).position, failures: 0 }
+                // The replicas of a shard without a writer may know of less than the earlier timelines have.
+                let start = source.earlier_tip.unwrap_or_default().position.max(source.committed.position);
+                Wanted { shard, at_least: tip.map_or(start, |tip| tip.position), failures: 0 }
             });
         let waiting: VecDeque<_> = wanted.collect();
         let (id, shard_count) = (self.next_ticket() as u32, waiting.len() as u16);
         let base = Base { first_segment: self.next_segment, id, shard_count, began: self.wall, bytes: 0 };
-        self.new_base = Some(NewBase { base, unstored: waiting.len(), waiting, transfers: Vec::new() });
+        self.new_base =
+            Some(NewBase { base, unstored: (0..waiting.len()).collect(), waiting, transfers: Vec::new() });
         self.catalog.log_bytes = 0;
         self.store_game_again();
     }
@@ -117,8 +120,13 @@ impl Agent {
             }
         }
         for _ in 0..new.waiting.len().min(TRANSFERS_MAX) {
-            let wanted = new.waiting.pop_front().expect("it is not empty");
-            let Source { holders, earlier_tip, .. } = &self.sources[usize::from(wanted.shard.0)];
+            let mut wanted = new.waiting.pop_front().expect("it is not empty");
+            let index = usize::from(wanted.shard.0);
+            let Source { holders, earlier_tip, committed, .. } = &self.sources[index];
+            // The shard may have turned out to lack the end of the earlier timelines' log.
+            if self.catalog.tips[index].or(*earlier_tip).is_none() {
+                wanted.at_least = wanted.at_least.min(committed.position);
+            }
             let is_free = |node: &&NodeId| {
                 new.transfers.len() < TRANSFERS_MAX
                     && new.transfers.iter().filter(|it| it.node == **node).count() < TRANSFERS_A_NODE
@@ -205,16 +213,16 @@ impl Agent {
     }
 
     /// One of the snapshots of the base with this id is in the store.
-    pub(super) fn on_snapshot_stored(&mut self, id: u32) {
+    pub(super) fn on_snapshot_stored(&mut self, id: u32, shard: ShardId) {
         let Some(new) = self.new_base.as_mut().filter(|new| new.base.id == id) else { return };
-        new.unstored -= 1;
+        new.unstored.remove(&shard.0.into());
         self.complete_base();
     }
 
     /// A base counts once it is stored, and the copied log has passed through each of its snapshots. Until then a shard
     /// could lose transactions that its snapshot has, and go on with others.
     pub(super) fn complete_base(&mut self) {
-        let Some(new) = self.new_base.as_ref().filter(|new| new.unstored == 0) else { return };
+        let Some(new) = self.new_base.as_ref().filter(|new| new.unstored.is_empty()) else { return };
         if self.sources.iter().all(|source| source.snapshot.is_none()) {
             rare!("backup: a base was stored");
             tracing::info!(

@@ -19,6 +19,8 @@ pub struct Source {
     pub committed: Tip,
     /// They had no writer among them. Replicas that are cut off from the rest may lack a log that the rest still have.
     pub is_in_doubt: bool,
+    /// The last survey confirmed its writer.
+    pub had_writer: bool,
     /// Where an earlier timeline's log ends, until a replica has shown whether it can be continued.
     pub earlier_tip: Option<Tip>,
     /// Where the new base's snapshot is, until the copied log has passed through there.

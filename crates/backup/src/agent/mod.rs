@@ -20,7 +20,7 @@ use bases::NewBase;
 use bytes::Bytes;
 use games::Games;
 use logs::{LogRead, Source};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use survey::OpenSurvey;
@@ -40,6 +40,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(25);
 /// A survey waits this long for nodes that do not answer.
 const SURVEY_WITHIN: Duration = Duration::from_secs(1);
+/// Meanwhile it asks again this often for the shards that have only just lost their writers.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// Two restore points that are further apart than this, and than three intervals, have a gap between them.
 const GAP_MIN: Duration = Duration::from_secs(3);
 /// A backup whose newest point is older than this, and than three intervals, is behind. A point is stored after the next.
@@ -352,7 +354,9 @@ impl Agent {
         self.now = now;
         let (Peer::Node(node), None) = (from, &self.ending) else { return };
         if let Message::Response { ticket, .. } = message {
-            self.answered.insert(node, ticket);
+            // A survey may be answered again after later requests.
+            let last = self.answered.entry(node).or_default();
+            *last = ticket.max(*last);
         }
         match message {
             Message::Map(update) => self.on_map(update),
@@ -388,7 +392,7 @@ impl Agent {
         self.store_trouble = None;
         match upload.object {
             Object::Commands(_) | Object::Diverged(_) => {}
-            Object::Snapshot(base, ..) => self.on_snapshot_stored(base.id),
+            Object::Snapshot(base, shard, _) => self.on_snapshot_stored(base.id, shard),
             Object::Game(name, _) => self.games.on_stored(name),
             Object::Segment(_, segment, partial) => {
                 let earlier = self.stored_partial.filter(|_| segment.point.is_none());
@@ -452,7 +456,7 @@ impl Agent {
         }
         self.read_snapshots();
         let is_busy = self.read_logs() || self.new_base.is_some() || self.games.is_asking();
-        let next = self.survey.as_ref().map_or(self.next_survey, |survey| survey.deadline);
+        let next = self.survey.as_ref().map_or(self.next_survey, |it| it.deadline.min(it.ask_again));
         if is_busy { next.min(now + RETRY_AFTER) } else { next }
     }
 
@@ -603,8 +607,11 @@ impl Agent {
             segment: self.next_segment,
             issuers: self.map.issuers,
             bases: self.catalog.bases.clone(),
+            without_snapshot: self.shards_without_snapshot(),
             known: self.catalog.tips.iter().zip(&self.sources).map(known).collect(),
             answers: BTreeMap::new(),
+            confirmed: BTreeMap::new(),
+            ask_again: self.now + ASK_AGAIN_AFTER,
             has_news: false,
             strangers: BTreeMap::new(),
             first,
@@ -612,15 +619,28 @@ impl Agent {
     }
 
     /// Ends the survey once it has confirmed every shard, or has no more answers to wait for.
+    ///
+    /// In a large world some writer is always being moved. So it waits for the next writer of a shard that had one at the last
+    /// survey, and only a longer absence puts a moment in doubt.
     fn conclude_survey(&mut self) {
         let Some(survey) = &mut self.survey else { return };
-        let is_over = self.now >= survey.deadline || survey.answers.len() >= self.map.nodes.len();
-        if !std::mem::take(&mut survey.has_news) && !is_over {
+        let (is_late, is_time_to_ask) = (self.now >= survey.deadline, self.now >= survey.ask_again);
+        if !std::mem::take(&mut survey.has_news) && !is_late && !is_time_to_ask {
             return;
         }
-        let findings = survey::findings(&survey.answers, self.sources.len());
+        let findings = survey.findings(self.sources.len());
         let unconfirmed = findings.iter().position(|finding| !finding.is_confirmed);
-        if unconfirmed.is_some() && !is_over {
+        let awaited =
+            findings.iter().zip(&self.sources).filter(|(it, source)| !it.is_confirmed && source.had_writer);
+        let holders = BTreeSet::from_iter(awaited.flat_map(|(it, _)| it.holders.iter().copied()));
+        let has_all_answers = survey.answers.len() >= self.map.nodes.len() && holders.is_empty();
+        if unconfirmed.is_some() && !is_late && !has_all_answers {
+            if is_time_to_ask {
+                survey.ask_again = self.now + ASK_AGAIN_AFTER;
+                let again =
+                    Message::Order { ticket: survey.ticket, order: Order::Backup(BackupOrder::Survey(None)) };
+                self.effects.extend(holders.into_iter().map(|node| Effect::Send(node, again.clone())));
+            }
             return;
         }
         let survey = self.survey.take().expect("it was there just now");
@@ -644,6 +664,7 @@ impl Agent {
         let (began, takeovers) = (survey.began, Vec::from_iter(findings.iter().map(|it| it.takeover)));
         let shards = self.sources.iter_mut().zip(&mut self.catalog.tips).zip(findings);
         for ((source, stored), finding) in shards {
+            source.had_writer = finding.is_confirmed;
             if !finding.is_confirmed {
                 // Other shards may have seen what these replicas have committed, and a partial point then needs it.
                 let known =
@@ -662,6 +683,7 @@ impl Agent {
             source.has_stored_log |= stored.is_none_or(|tip| tip == finding.committed);
         }
         if unconfirmed.is_some() {
+            self.consider_base_for_partial_points();
             return self.keep_doubtful(survey, &ends, &limits, doubts);
         }
         self.consider_base();
@@ -736,9 +758,7 @@ impl Agent {
             self.next_survey = self.next_survey.max(ended);
             let later_game_version = survey.greatest(|it| it.game_version);
             self.doubtful.push_back(Confirmed { time, ended, limits, later_game_version, ..first });
-        } else if self.has_room()
-            && (!survey.bases.is_empty() || !doubts.is_empty() && self.can_do_without_base())
-        {
+        } else if self.has_room() && survey.has_snapshots_beside(&doubts) {
             // If no node has answered, the moment is kept only if the game turns out to be the one that the agent knows.
             let heard = survey.answers.values().filter_map(|it| it.timeline.and(Some(it.game_version))).max();
             let (segment, game_version) = (survey.segment, heard.unwrap_or(self.map.game_version));

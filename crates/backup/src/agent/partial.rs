@@ -3,10 +3,12 @@
 //! No moment can be completed then, since nobody knows what that shard has committed. The newest one that is in doubt is
 //! stored as a [`PartialPoint`] instead, with that shard as far as any of its replicas has given its log.
 //!
-//! A timeline that begins during the outage has no base. Its partial points name none, and rest on the earlier timelines,
-//! whose logs it has taken up.
+//! No base can be completed meanwhile, so a restore replays the logs from that of the last whole moment, which may be in an earlier
+//! timeline. The nodes may have trimmed some of those logs. So a timeline without a base first stores a snapshot of every shard
+//! that runs, from which a restore can go on.
 
 use super::{Agent, Confirmed};
+use std::collections::BTreeSet;
 use zonedb_format::backup::objects::{Limit, PartialPoint, Point};
 use zonedb_model::{Position, ShardId, Stamp, rare};
 
@@ -18,15 +20,26 @@ impl Agent {
         self.now - self.last_point > self.settings.gap_min()
     }
 
-    /// Whether a partial point is due that rests on earlier timelines. A snapshot may begin a log after a hole.
-    pub(super) fn can_do_without_base(&self) -> bool {
-        let has_begun = self.new_base.is_some() || !self.catalog.bases.is_empty();
-        self.predecessor.is_some() && self.catalog.newest.is_none() && !has_begun && self.is_in_gap()
+    /// Whether this timeline has neither a base nor a moment, and an earlier one has.
+    fn rests_on_predecessor(&self) -> bool {
+        self.predecessor.is_some() && self.catalog.newest.is_none() && self.catalog.bases.is_empty()
+    }
+
+    /// Begins a first base although some shard has no writer.
+    pub(super) fn consider_base_for_partial_points(&mut self) {
+        if self.rests_on_predecessor() && self.sources.iter().any(|source| source.had_writer) {
+            self.consider_base();
+        }
+    }
+
+    /// The shards that the first base still lacks, if partial points can do without them.
+    pub(super) fn shards_without_snapshot(&self) -> Option<BTreeSet<usize>> {
+        Some(self.new_base.as_ref().filter(|_| self.rests_on_predecessor())?.unstored.clone())
     }
 
     /// Stores the newest moment in doubt whose logs and games have been copied, once the wait has become a gap.
     pub(super) fn seal_partial_point(&mut self) {
-        if self.catalog.newest.or(self.predecessor).is_none() || !self.is_in_gap() {
+        if !self.is_in_gap() {
             return;
         }
         let mut unstored = self.doubtful.iter().rev().take_while(|it| it.ended > self.last_partial);
@@ -42,14 +55,14 @@ impl Agent {
         let (mut positions, mut limits, mut stopped) = (Vec::new(), moment.limits.clone(), Vec::new());
         for (index, limit) in limits.iter_mut().enumerate() {
             let is_stopped = moment.doubts.contains(&index);
-            let earlier = self.sources.get(index)?.earlier_tip.filter(|_| is_stopped);
-            let copied = self.catalog.tips.get(index)?.or(earlier)?.position;
-            let end = moment.ends.get(index).map_or(Position(0), |end| end.position.min(copied));
-            positions.push(earlier.map_or(end, |_| copied));
+            let end = moment.ends.get(index).map_or(Position(0), |end| end.position);
+            let copied = self.catalog.tips.get(index)?.map(|tip| tip.position);
+            // If this agent has none of a stopped shard's log, then all that is stored of it is older than the moment.
+            positions.push(copied.map_or(NO_LIMIT.position, |copied| copied.min(end)));
             if is_stopped {
                 *limit = NO_LIMIT;
                 stopped.push(ShardId(index as u16));
-            } else if copied < limit.position {
+            } else if copied? < limit.position {
                 return None;
             }
         }

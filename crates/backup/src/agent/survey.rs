@@ -8,7 +8,7 @@
 //! on had been committed when the second began, so the second says what the cut may have.
 
 use super::Confirmed;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::backup::objects::{Base, Limit};
 use zonedb_format::backup::{ReplicaSurvey, Survey, Takeover, Tip};
 use zonedb_format::map::Issuers;
@@ -25,9 +25,15 @@ pub struct OpenSurvey {
     pub issuers: Issuers,
     /// The bases that were complete by then.
     pub bases: Vec<Base>,
+    /// If there was none: the indexes of the shards that had no snapshot in the store yet, if partial points need no more.
+    pub without_snapshot: Option<BTreeSet<usize>>,
     /// By shard: how much of the log had been copied by then, and how much an earlier survey and a snapshot had found.
     pub known: Vec<[Tip; 3]>,
     pub answers: BTreeMap<NodeId, Survey>,
+    /// By shard: what has been confirmed, which a node's later answer does not undo.
+    pub confirmed: BTreeMap<usize, Finding>,
+    /// When to ask again for the shards that have just lost their writers.
+    pub ask_again: Moment,
     /// An answer has come since the answers were last looked at.
     pub has_news: bool,
     /// The answers of the nodes that are in other timelines.
@@ -74,6 +80,27 @@ impl OpenSurvey {
             || *latest > timeline && own.iter().all(|it| !it.is_confirmed) && is_whole()
     }
 
+    /// By shard, for at least `shard_count` shards. Every answer was given after the survey began, so any of them may be combined.
+    pub fn findings(&mut self, shard_count: usize) -> Vec<Finding> {
+        let mut all = findings(&self.answers, shard_count);
+        for (index, finding) in all.iter_mut().enumerate() {
+            match self.confirmed.get(&index) {
+                Some(earlier) if !finding.is_confirmed => finding.clone_from(earlier),
+                _ if finding.is_confirmed => _ = self.confirmed.insert(index, finding.clone()),
+                _ => {}
+            }
+        }
+        all
+    }
+
+    /// Whether a moment at which these shards are in doubt has snapshots to rest on.
+    pub fn has_snapshots_beside(&self, doubts: &[usize]) -> bool {
+        let are_in_doubt =
+            |shards: &BTreeSet<usize>| shards.iter().all(|it| doubts.binary_search(it).is_ok());
+        !self.bases.is_empty()
+            || !doubts.is_empty() && self.without_snapshot.as_ref().is_some_and(are_in_doubt)
+    }
+
     /// The greatest value that any answer has.
     pub fn greatest(&self, field: impl Fn(&Survey) -> u64) -> u64 {
         self.answers.values().map(field).max().unwrap_or(0)
@@ -81,7 +108,7 @@ impl OpenSurvey {
 }
 
 /// By shard, for at least `shard_count` shards.
-pub fn findings(answers: &BTreeMap<NodeId, Survey>, shard_count: usize) -> Vec<Finding> {
+fn findings(answers: &BTreeMap<NodeId, Survey>, shard_count: usize) -> Vec<Finding> {
     let known = answers.values().map(|answer| answer.shard_count.min(ShardId::LIMIT + 1));
     let mut replicas = vec![Vec::new(); known.fold(shard_count, usize::max)];
     for (node, answer) in answers {

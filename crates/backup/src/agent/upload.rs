@@ -54,6 +54,11 @@ impl Upload {
         matches!(self.object, Object::Segment(..))
     }
 
+    /// Whether it is a segment that comes with a partial point.
+    pub fn has_partial_point(&self) -> bool {
+        matches!(self.object, Object::Segment(_, _, Some(_)))
+    }
+
     /// Stores the object, and returns its size. It is safe to repeat. After [`Error::Superseded`] the agent must be
     /// dropped.
     pub fn store(&self, root: &dyn Store) -> Result<usize> {

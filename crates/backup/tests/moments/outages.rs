@@ -3,7 +3,7 @@
 use super::*;
 use zonedb_format::backup::Survey;
 use zonedb_format::backup::objects::Limit;
-use zonedb_model::{ColumnId, NodeId, Point, Value};
+use zonedb_model::{ColumnId, NodeId, Point, Position, Value};
 
 /// Zone 1 has no writer for so many seconds, in the first of which zone 0 makes a row. Returns whether the last of those
 /// seconds is restored with that row, and whether a gap is reported.
@@ -204,18 +204,190 @@ fn a_restore_has_the_other_zones_play_in_timelines_that_begin_during_an_outage()
     assert_eq!((check(&rig).warnings, rig.verify().unwrap().partial), (vec![], None));
 }
 
-/// Bug cairn-3. The other zone's log has been trimmed, so the new timeline cannot go on from the earlier one.
+/// Bug cairn-3. The other zone's log has been trimmed, and its snapshot has yet to be stored.
 #[test]
 fn a_restore_says_that_it_lacks_a_timeline_without_moments() {
     let mut rig = Rig::new();
     stop_zone(&mut rig);
     rig.plant(key_at(0, 0), 0);
-    rig.trimmed = rig.shards[0].0.position();
+    (rig.trimmed, rig.slow_snapshot) = (rig.shards[0].0.position(), Some(ShardId(0)));
     let timeline = rig.start_world(5);
     rig.run(8);
     let (warnings, name) = (rig.restore(Target::Latest).unwrap().warnings, format!("timeline {timeline}"));
     assert!(matches!(&warnings[..], [only] if only.contains(&name)));
     assert!(rig.verify().unwrap().partial.unwrap().contains(&name));
+}
+
+/// How far the history reaches in zone 0.
+fn history_of_zone_0(rig: &Rig) -> Result<Position, Error> {
+    let location = rig.location()?;
+    let (mut cursor, _, starts) = location.start_log(None, |shard| shard.position())?;
+    let mut reached = starts[0];
+    while let pages @ [.., last] = &location.read_log(&cursor, false)?[..] {
+        let batches = pages.iter().flat_map(|page| &page.batches).filter(|it| it.shard == ShardId(0));
+        reached = batches.map(|it| it.batch.last()).fold(reached, Position::max);
+        cursor = last.cursor.clone();
+    }
+    Ok(reached)
+}
+
+/// Bug quill-1.
+#[test]
+fn the_history_has_a_timeline_that_begins_during_an_outage() {
+    let mut rig = Rig::new();
+    rig.plant(key_at(1, 0), 1);
+    rig.run(3);
+    (rig.without_writer, rig.known_commit) = (Some(ShardId(1)), Some(Limit::default()));
+    rig.start_world(5);
+    rig.plant(key_at(0, 0), 0);
+    rig.run(8);
+    assert_eq!(history_of_zone_0(&rig), Ok(rig.shards[0].0.position()));
+}
+
+/// Bug quill-2. The lost zone has the latest transaction of all. When it is back, its log ends the doubt.
+#[test]
+fn a_zone_that_has_lost_every_replica_does_not_fork_the_backup() {
+    let (mut rig, mut rows) = (Rig::new(), [key_at(0, 0), key_at(1, 0)]);
+    rig.plant(rows[1], 1);
+    rig.run(3);
+    rig.lost = Some(ShardId(1));
+    rig.start_world(5);
+    rig.plant(rows[0], 0);
+    rig.run(8);
+    rows.sort();
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), rows);
+    let doubts = rig.location().unwrap().doubts();
+    assert!(matches!(&doubts[..], [only] if only.tips.len() == 1 && only.tips[0].0 == ShardId(1)));
+    rig.location().unwrap().settle(&doubts[0]).unwrap();
+    rig.lost = None;
+    heal_zone(&mut rig);
+}
+
+/// Bug backup-2990. The zone has only older disks, and so no writer. The history forks once it goes on from those.
+#[test]
+fn a_restart_is_no_fork_while_a_shard_waits_for_its_disk() {
+    let (mut rig, ..) = crate::timelines::live();
+    let batches = rig.shards[0].1.len();
+    crate::timelines::add_row(&mut rig, 1);
+    rig.go_back(0, batches);
+    rig.without_writer = Some(ShardId(0));
+    rig.start_world(0);
+    rig.run(5);
+    rig.verify().unwrap();
+    rig.without_writer = None;
+    rig.run(4);
+    assert!(matches!(rig.verify(), Err(Error::Forked(_))));
+}
+
+/// Bug quill-3. The sender's snapshot is from after it forgot the row, and the stopped zone's from before it took it.
+#[test]
+fn mending_gives_back_a_row_that_left_for_the_stopped_zone_while_snapshots_were_taken() {
+    let mut rig = Rig::new();
+    rig.slow_snapshot = Some(ShardId(0));
+    rig.run(6);
+    rig.lost = Some(ShardId(1));
+    rig.plant(key_at(0, 0), 1);
+    rig.carry(0, 1);
+    rig.plant(key_at(0, 1), 0);
+    rig.slow_snapshot = None;
+    rig.run(8);
+    assert_eq!(keys(&rig.restore(Target::Mended).unwrap()), [key_at(0, 0), key_at(0, 1)]);
+}
+
+/// Bug quill-5.
+#[test]
+fn a_zone_may_be_lost_before_a_new_timeline_has_its_snapshot() {
+    let (mut rig, mut rows) = (Rig::new(), [key_at(0, 0), key_at(1, 0)]);
+    rig.slow_snapshot = Some(ShardId(1));
+    rig.start_world(5);
+    rig.plant(rows[1], 1);
+    rig.run(3);
+    rig.lost = Some(ShardId(1));
+    rig.plant(rows[0], 0);
+    rig.run(8);
+    rows.sort();
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), rows);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    RestartWorld,
+    RestartAgent,
+    /// The agent is away until zone 0 has trimmed its log.
+    Trim,
+    SlowSnapshot(u16),
+    LoseZone,
+}
+
+/// Zone 1 is lost among every sequence of three other steps, after each of which the zones play.
+#[test]
+fn the_backup_has_the_other_zones_play_whatever_is_under_way_when_one_is_lost() {
+    use Step::*;
+    let others = [RestartWorld, RestartAgent, Trim, SlowSnapshot(0), SlowSnapshot(1)];
+    for number in 0..4 * 125 {
+        let mut steps = Vec::from([1, 5, 25].map(|digit| others[number / digit % 5]));
+        steps.insert(number / 125, LoseZone);
+        let (mut rig, mut rows) = (Rig::new(), Vec::new());
+        let mut plant = |rig: &mut Rig, home, zone| {
+            rows.push(key_at(home, rows.len()));
+            rig.plant(rows[rows.len() - 1], zone);
+        };
+        for step in &steps {
+            match *step {
+                RestartWorld => _ = rig.start_world(5),
+                RestartAgent => rig.restart(1),
+                Trim => {
+                    plant(&mut rig, 0, 0);
+                    rig.trimmed = rig.shards[0].0.position();
+                    rig.restart(5);
+                }
+                SlowSnapshot(zone) => rig.slow_snapshot = Some(ShardId(zone)),
+                LoseZone => {
+                    plant(&mut rig, 0, 1);
+                    rig.carry(0, 1);
+                    rig.lost = Some(ShardId(1));
+                }
+            }
+            plant(&mut rig, 0, 0);
+            if rig.lost.is_none() {
+                plant(&mut rig, 1, 1);
+            }
+            rig.run(6);
+        }
+        rig.slow_snapshot = None;
+        plant(&mut rig, 0, 0);
+        rig.run(8);
+        let restored = rig.restore(Target::Mended).unwrap_or_else(|why| panic!("{steps:?}: {why}"));
+        assert_eq!(restored.shards[0].position(), rig.shards[0].0.position(), "{steps:?}");
+        // After a gap, a log begins with its snapshot. What came before that has never reached the store.
+        let has_gap = steps.contains(&Trim);
+        if steps.iter().position(|it| *it == Trim).is_none_or(|at| at > number / 125) {
+            rows.sort();
+            assert_eq!(keys(&restored), rows, "{steps:?}");
+        }
+        match history_of_zone_0(&rig) {
+            Ok(reached) => assert_eq!(reached, rig.shards[0].0.position(), "{steps:?}"),
+            Err(why) => assert!(has_gap && why.to_string().contains("has a gap"), "{steps:?}: {why}"),
+        }
+    }
+}
+
+/// Bug x-gaps-while-writers-move. At every survey, one zone or the other is between two writers for 150 ms.
+#[test]
+fn writers_that_are_being_moved_cause_no_gap() {
+    let mut rig = Rig::new();
+    for second in 0..12 {
+        let zone = second % 2;
+        rig.without_writer = Some(ShardId(zone));
+        (0..15).for_each(|_| rig.step());
+        rig.plant(key_at(zone, second.into()), zone);
+        rig.take_over(zone);
+        rig.without_writer = None;
+        (0..85).for_each(|_| rig.step());
+        assert_eq!(rig.agent.status().trouble, None);
+    }
+    assert!(rig.agent.status().is_current());
+    assert_eq!((rig.agent.status().gap_count, rig.verify().unwrap().gaps), (0, vec![]));
 }
 
 /// The nodes begin a new timeline without one, which runs on with this answer, and which the agent still reaches.

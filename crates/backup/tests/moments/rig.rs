@@ -81,6 +81,10 @@ pub struct Rig {
     pub without_writers: bool,
     /// The replicas that answer for a shard without a writer know of no commit beyond this.
     pub known_commit: Option<Limit>,
+    /// No replica of this shard is left.
+    pub lost: Option<ShardId>,
+    /// The snapshot of this shard is not ready yet.
+    pub slow_snapshot: Option<ShardId>,
     /// The node answers nothing.
     pub is_silent: bool,
     /// By shard: its earlier writers' last transaction, when that ran, and when the present writer took over.
@@ -149,6 +153,8 @@ impl Rig {
             without_writer: None,
             without_writers: false,
             known_commit: None,
+            lost: None,
+            slow_snapshot: None,
             is_silent: false,
             takeovers: BTreeMap::new(),
             withholds_logs: false,
@@ -178,10 +184,12 @@ impl Rig {
 
     /// The logical clock starts anew.
     pub fn begin_timeline(&mut self) {
-        let floor = Stamp(self.shards.iter().map(|(shard, _)| shard.stamp().0).max().unwrap() + 1);
+        let end = |shard: &Shard| if self.lost == Some(shard.id()) { Stamp(0) } else { shard.stamp() };
+        let ends = Vec::from_iter(self.shards.iter().map(|(shard, _)| end(shard)));
+        let floor = Stamp(ends.iter().max().unwrap().0 + 1);
         self.wall = self.wall + Duration::from_micros(10);
         self.starts.push(TimelineStart { id: TimelineId(self.wall.0), parent: self.timeline(), floor });
-        self.log_ends.insert(self.timeline(), self.shards.iter().map(|(shard, _)| shard.stamp()).collect());
+        self.log_ends.insert(self.timeline(), ends);
     }
 
     /// All the nodes and the agent are away for so many seconds.
@@ -398,6 +406,12 @@ impl Rig {
             BackupOrder::ReadLogs(_, tips) => {
                 BackupResponse::Logs(tips.into_iter().map(|(id, tip)| (id, self.read_log(id, tip))).collect())
             }
+            BackupOrder::ReadSnapshot { shard, .. } if self.lost == Some(shard) => {
+                BackupResponse::Snapshot(SnapshotPage::Unavailable)
+            }
+            BackupOrder::ReadSnapshot { shard, .. } if self.slow_snapshot == Some(shard) => {
+                BackupResponse::Snapshot(SnapshotPage::Pending)
+            }
             BackupOrder::ReadSnapshot { shard, .. } => {
                 let image = self.shards[usize::from(shard.0)].0.image();
                 let (tip, bytes) = (Tip::new(image.position(), image.stamp()), image.encode().into());
@@ -438,7 +452,7 @@ impl Rig {
             game_version: self.map.game_version,
             minted: shards().map(Shard::minted).max().unwrap(),
             last_command: 0,
-            replicas: shards().map(replica).collect(),
+            replicas: shards().filter(|it| self.lost != Some(it.id())).map(replica).collect(),
             timeline: Some(self.timeline()),
             starts: self.starts.clone(),
             log_ends: self.log_ends.clone(),
@@ -449,7 +463,8 @@ impl Rig {
     fn read_log(&self, shard: ShardId, tip: Tip) -> LogPage {
         let (log, end) = (&self.shards[usize::from(shard.0)].1, |it: &Batch| Tip::new(it.last(), it.stamp));
         let (before, after) = log.split_at(log.partition_point(|batch| batch.last() <= tip.position));
-        let Some(last) = after.last().filter(|_| !self.withholds_logs) else { return LogPage::Nothing };
+        let is_given = !self.withholds_logs && self.lost != Some(shard);
+        let Some(last) = after.last().filter(|_| is_given) else { return LogPage::Nothing };
         if shard == ShardId(0) && tip.position < self.trimmed {
             return LogPage::Lost;
         }

@@ -84,6 +84,11 @@ pub fn segment_name(number: u64) -> String {
     format!("{}/{number:012}", group_name(number))
 }
 
+/// The name of a shard's snapshot in the folder of a base.
+pub fn snapshot_name(folder: &str, shard: ShardId) -> String {
+    format!("{folder}/{:05}", shard.0)
+}
+
 /// The number with which the last part of a name begins.
 pub fn number_in(name: &str) -> Option<u64> {
     name.rsplit('/').next()?.split('-').next()?.parse().ok()
@@ -201,7 +206,7 @@ impl Base {
     }
 
     pub fn snapshot_name(&self, shard: ShardId) -> String {
-        format!("{}/{:05}", self.folder(), shard.0)
+        snapshot_name(&self.folder(), shard)
     }
 }
 

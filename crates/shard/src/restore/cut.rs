@@ -72,18 +72,46 @@ pub(crate) fn stored_at_cut(shards: &[Shard]) -> impl Iterator<Item = Row> {
     })
 }
 
-impl Shard {
+/// What a search for a cut needs of a shard. Unlike the shard itself, it can be shared between threads.
+#[derive(Clone, Copy)]
+pub struct CutView<'a>(&'a State);
+
+impl CutView<'_> {
     /// Every dependency of the present state, with the shard that must meet it.
-    pub fn dependencies(&self) -> Vec<(ShardId, Prerequisite)> {
-        let state = self.state();
+    pub fn dependencies(self) -> Vec<(ShardId, Prerequisite)> {
+        let state = self.0;
         let others = state.dependencies.iter().filter(|(shard, _)| *shard != state.id);
         let reached = others.map(|(shard, position)| (shard, Prerequisite::Reached(position)));
         let sent = state.inbox.iter().map(|(from, ack)| (*from, Prerequisite::Sent(ack.seq)));
         let outbox = state.system_state.outbox.iter();
         let received = outbox.map(|(to, queue)| (*to, Prerequisite::Received(queue.last_removed())));
-        let shared = Some(self.shared_version()).filter(|version| *version > Position(0));
+        let shared =
+            Some(state.system_state.shared_version.position).filter(|version| *version > Position(0));
         let shared = shared.map(|version| (state.grid.shared_shard(), Prerequisite::Reached(version)));
         reached.chain(shared).chain(sent).chain(received).collect()
+    }
+
+    /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will, unless
+    /// `dependent` loses transactions.
+    pub fn meets(self, dependent: ShardId, dependency: Prerequisite) -> bool {
+        let state = self.0;
+        match dependency {
+            Prerequisite::Reached(position) => state.position >= position,
+            Prerequisite::Sent(seq) => {
+                state.system_state.outbox.get(&dependent).is_some_and(|it| it.next_seq() > seq)
+            }
+            Prerequisite::Received(seq) => state.received(dependent) >= seq,
+            Prerequisite::Taken(seq, stamp) => {
+                state.inbox.get(&dependent).is_some_and(|it| it.covers(seq, stamp))
+            }
+        }
+    }
+}
+
+impl Shard {
+    /// Its dependencies on other shards, and theirs on it.
+    pub fn cut_view(&self) -> CutView<'_> {
+        CutView(self.state())
     }
 
     /// The envelopes that this shard forgets in its next batch, in order. It then depends on their taking, and its state does
@@ -105,22 +133,6 @@ impl Shard {
             }
         }
         forgotten
-    }
-
-    /// Whether this shard meets a dependency that `dependent` has on it. Once it does, it always will, unless
-    /// `dependent` loses transactions.
-    pub fn meets(&self, dependent: ShardId, dependency: Prerequisite) -> bool {
-        let state = self.state();
-        match dependency {
-            Prerequisite::Reached(position) => state.position >= position,
-            Prerequisite::Sent(seq) => {
-                state.system_state.outbox.get(&dependent).is_some_and(|it| it.next_seq() > seq)
-            }
-            Prerequisite::Received(seq) => state.received(dependent) >= seq,
-            Prerequisite::Taken(seq, stamp) => {
-                state.inbox.get(&dependent).is_some_and(|it| it.covers(seq, stamp))
-            }
-        }
     }
 
     /// The logical timestamp of the last transaction.

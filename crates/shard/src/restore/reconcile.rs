@@ -104,10 +104,13 @@ pub fn reconcile_with_stopped(shards: &mut [Shard], stopped: &[ShardId]) -> Vec<
 
 /// Each is with the shard that has it, and the shard that does not meet it.
 fn unmet(shards: &[Shard]) -> Vec<(ShardId, ShardId, Prerequisite)> {
-    let all =
-        shards.iter().flat_map(|it| it.dependencies().into_iter().map(|(on, what)| (it.id(), on, what)));
-    all.filter(|(of, on, what)| shards.get(usize::from(on.0)).is_some_and(|it| !it.meets(*of, *what)))
-        .collect()
+    let all = shards
+        .iter()
+        .flat_map(|it| it.cut_view().dependencies().into_iter().map(|(on, what)| (it.id(), on, what)));
+    all.filter(|(of, on, what)| {
+        shards.get(usize::from(on.0)).is_some_and(|it| !it.cut_view().meets(*of, *what))
+    })
+    .collect()
 }
 
 /// The first envelope of each queue that has a number which its receiver has had before. It is later than the taking of

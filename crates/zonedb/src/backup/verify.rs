@@ -2,9 +2,15 @@
 
 use super::{LOCATIONS, Timeline, blocking, store};
 use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
+use std::cell::Cell;
+use std::time::Duration;
 use zonedb_backup::{Verified, show_time};
 use zonedb_model::HistoryId;
+
+/// Without a terminal, the progress is printed this often.
+const PROGRESS_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = LOCATIONS)]
@@ -21,8 +27,20 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let store = store::open(&args.from, false)?;
-    let verify =
-        move || args.timeline.open(&*store).and_then(|backup| Ok((backup.cluster(), backup.verify()?)));
+    let style = ProgressStyle::with_template("Verifying {wide_bar} {percent}% {eta}")?;
+    let verify = move || {
+        let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+        let (backup, said) = (args.timeline.open(&*store)?, Cell::new(Duration::ZERO));
+        let verified = backup.verify_with_progress(|done, all| {
+            bar.set_length(all);
+            bar.set_position(done);
+            if bar.is_hidden() && bar.elapsed() >= said.get() + PROGRESS_EVERY {
+                said.set(bar.elapsed());
+                eprintln!("Verified about {done} of {all} segments.");
+            }
+        });
+        verified.map(|verified| (backup.cluster(), verified))
+    };
     let (cluster, verified) = blocking(verify).await?;
     verified.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     println!("{}", if args.json { as_json(cluster, &verified) } else { as_text(cluster, &verified) });
