@@ -593,7 +593,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [quorum-4](bugs/quorum-4-slow-node-prevents-demotion.md) | A distant node kept a dead machine from being demoted, so the next restart stopped zones | fixed |
 | [quorum-5](bugs/quorum-5-move-within-a-machine.md) | A move within a machine, beside a dead machine, leaves the whole world waiting after a power cut | open |
 | [quorum-6](bugs/quorum-6-power-cut-during-a-move.md) | A power cut during a move, with one machine lost, stops the healthy machines' zones too | open |
-| [reports-2](bugs/reports-2-full-bucket-cannot-be-pruned.md) | A bucket that reaches its quota can never be pruned | open |
+| [reports-2](bugs/reports-2-full-bucket-cannot-be-pruned.md) | A bucket that reaches its quota can never be pruned | fixed |
 | [reports-9](bugs/reports-9-unanswered-upload-stops-the-backup.md) | One unanswered upload stopped the backup's moments for minutes | fixed |
 | [season-11](bugs/season-11-world-waits-after-a-weekend.md) | A world that was off for a weekend does not start | open |
 | [x-accepted-time-is-forgotten](bugs/x-accepted-time-is-forgotten.md) | A crash just after `accept-time` made the world wait for it again | fixed |
@@ -807,7 +807,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [crew-4](bugs/crew-4-finalize-overlooks-a-standby.md) | `finalize` overlooked a standby agent that was too old | partly fixed |
 | [crew-5](bugs/crew-5-moved-world-never-disconnects-players.md) | A moved world never runs `onDisconnect` for those who were online at its export | fixed |
 | [shift-5](bugs/shift-5-empty-cells-take-a-new-default.md) | The rest of an interrupted CSV load takes a new default for its empty cells | fixed |
-| [shift-3](bugs/shift-3-status-forgets-a-dead-agent.md) | The status forgets a dead agent when nodes restart, and called a healthy standby dead | partly fixed |
+| [shift-3](bugs/shift-3-status-forgets-a-dead-agent.md) | The status forgets a dead agent when nodes restart, and called a healthy standby dead | fixed |
 | [shift-2](bugs/shift-2-upgrade-fails-a-published-migration.md) | The upgrade made a migration of release 0.3 fail | fixed |
 | [moved-2](bugs/moved-2-stop-waiting-hears-another-cluster.md) | `stop-waiting` took another cluster's node for the lost one | fixed |
 | [shift-4](bugs/shift-4-stop-waiting-names-an-avoided-node.md) | `stop-waiting` named a running node that the command had not dialled | fixed |
@@ -836,7 +836,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [reed-6](bugs/reed-6-generate-overwrites-a-component.md) | `generate --out` overwrites a hand-written file that mentions the bindings' mark | fixed |
 | [reed-7](bugs/reed-7-old-token-skips-the-queue.md) | An old token skips the queue at a gateway that has mirrored nothing lately | open |
 | [reports-1](bugs/reports-1-image-cannot-reach-s3.md) | The container image could not back up to S3, or restore from it | fixed |
-| [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | partly fixed |
+| [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | fixed |
 | [season-10](bugs/season-10-deleted-player-outlives-keep.md) | A deleted player outlives `--keep` after a restart of all nodes | open |
 | [x-gaps-while-writers-move](bugs/x-gaps-while-writers-move.md) | The backup of a large world had gaps in calm play | fixed |
 | [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | open |

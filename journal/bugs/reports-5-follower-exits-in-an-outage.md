@@ -1,6 +1,6 @@
 # reports-5: `log --follow` exits when the store fails for a game's object
 
-**Status:** partly fixed
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -11,11 +11,18 @@ An independent tester of backups (a model) found it on real processes. The store
 
 By reading: an unreadable game becomes `Error::Unusable`, and only `Error::Store` counts as an outage.
 
-## A fix to try
+## Fix
 
-Since the feed [reads each transaction's own game](../a-warehouse-through-publishes.md), it waits through that fault, and the finder's script holds. The other cases have not been tried again: a start during an outage, a game that the agent cannot upload for 40 s, and a folder that is empty for a while.
-With `--follow`, retry everything but a proved gap, another cluster or a fork.
+The first case ended when the feed came to [read each transaction's own game](../a-warehouse-through-publishes.md). A follower now also waits, with a warning every 5 s:
+
+- when the store fails at its start
+- for a game that the agent has yet to store
+- while the folder is empty or missing, once it has read the backup or has a cursor. Without a cursor, such a location at the start is more likely mistyped.
 
 ## Test
 
-None shows the other cases.
+`a_follower_waits_for_a_folder_that_is_away`, in `crates/zonedb/tests/cluster/backup/history.rs`. The wait for a game has no test, since it begins only after 30 s.
+
+## Cost
+
+A follower with wrong credentials keeps warning, and does not exit.

@@ -11,9 +11,13 @@ An independent tester of a studio's routine (a model) found it on real processes
 
 An agent deletes only from its own timeline, and each restart of all nodes begins another.
 
-## A fix to try
+## Why it is not fixed
 
-Let the agent prune earlier timelines once its own has covered a whole `--keep` without a fork. A clone's agent must still delete nothing of the real world's.
+The fix that was proposed lets the agent prune earlier timelines once its own has covered a whole `--keep` without a fork. Take a world that stops, while a copy of its stopped disks runs on and is backed up to the same place.
+The store, the agent and the nodes then hold the same bytes as after a restart, [as for any clone](../pruning.md). So the copy's agent would delete the last moments of the real world, which has no other backup.
+
+The manual promises that an agent deletes only from the timeline that it writes, and that a copy's agent expires none of the world's moments. To keep just the earlier timeline's last moment would break that too, and that moment may have the deleted row.
+So no rule in the agent can keep both promises. `zonedb backup prune --delete` on a timer gives the other choice to an operator who has no copies.
 
 ## Test
 

@@ -46,10 +46,10 @@ impl Receipt {
         commands.iter().filter(|it| Self::is_one(it)).filter_map(read).collect()
     }
 
-    /// Whether the agent of another location than this has recorded the command.
-    pub fn is_from_elsewhere(command: &Command, location: &str) -> bool {
+    /// Whether the agent of another location than this has recorded the command. `name` is how its agents report it.
+    pub fn is_from_elsewhere(command: &Command, location: &str, name: &str) -> bool {
         let is_own = command.details.starts_with(&prefix(location))
-            || AgentNote::of(command).is_some_and(|note| note.is_for(location));
+            || AgentNote::of(command).is_some_and(|note| note.is_for(name));
         Self::is_one(command) && !is_own
     }
 

@@ -116,18 +116,29 @@ impl Backup<'_> {
         let tracks = shards.iter().map(|_| Track::default()).collect();
         let mut replay = Replay { grid, threads, shards, tracks, bounds: Bounds::default() };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
+        let read = |number: &u64| {
+            let mut segment = self.segment_with(sequel, *number)?;
+            let logs = std::mem::take(&mut segment.logs).into_iter();
+            let logs = Vec::from_iter(logs.map(|(shard, batches)| (shard, decode_batches(&batches))));
+            Attempt::Ok((segment, logs))
+        };
         for numbers in numbers.chunks(threads) {
-            for (number, segment) in
-                numbers.iter().zip(in_parallel(threads, numbers, |it| self.segment_with(sequel, *it)))
-            {
-                let Segment { point, logs, catalog, limits, .. } = segment?;
+            for (number, found) in numbers.iter().zip(in_parallel(threads, numbers, read)) {
+                let (Segment { point, catalog, limits, .. }, logs) = found?;
                 (replay.bounds.segment, replay.bounds.limits) = (*number, limits);
-                logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, &batches))?;
+                logs.into_iter().try_for_each(|(shard, batches)| replay.queue(shard, batches))?;
                 visit(&mut replay, point.zip(catalog.newest))?;
             }
         }
         Ok(replay)
     }
+}
+
+/// It is `None` if any is malformed.
+fn decode_batches(encoded: &[u8]) -> Option<Vec<Batch>> {
+    codec::each::<Batch>(encoded)
+        .map(|it| it.ok().filter(|it| it.count > 0 && it.first.0 < u64::MAX / 2))
+        .collect()
 }
 
 /// A dependency, after the shard that has it and the shard that must meet it.
@@ -220,14 +231,11 @@ impl Replay {
         shard.0.into()
     }
 
-    fn queue(&mut self, shard: ShardId, batches: &[u8]) -> Attempt<()> {
+    fn queue(&mut self, shard: ShardId, batches: Option<Vec<Batch>>) -> Attempt<()> {
         let index = self.index_of(shard);
-        for batch in codec::each::<Batch>(batches) {
-            let batch = batch.ok().filter(|it| it.count > 0 && it.first.0 < u64::MAX / 2);
-            let malformed = || {
-                self.bounds.inconsistent(self.bounds.segment, format!("shard {shard}'s log cannot be read"))
-            };
-            let batch = batch.ok_or_else(malformed)?;
+        let malformed =
+            || self.bounds.inconsistent(self.bounds.segment, format!("shard {shard}'s log cannot be read"));
+        for batch in batches.ok_or_else(malformed)? {
             // The log of a base's first segments begins before its snapshots. In a timeline without a base, each agent
             // takes it up anew.
             let queue = &mut self.tracks[index].queue;

@@ -230,7 +230,7 @@ pub struct StagedPiece {
 /// How a backup stands, as its agent tells it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BackupStatus {
-    /// The folder or URL of the backup.
+    /// The folder or URL of the backup. An agent adds a folder's host to it, which a node's report leaves out.
     pub location: String,
     /// The newest moment that can be restored, by the agent's clock.
     pub newest: Option<Timestamp>,
@@ -253,6 +253,14 @@ pub struct BackupStatus {
 }
 
 impl BackupStatus {
+    /// What lies between a folder and its host in `location`.
+    pub const BEFORE_HOST: &str = " on the host ";
+
+    /// The location without a folder's host.
+    pub fn path(&self) -> &str {
+        self.location.rsplit_once(Self::BEFORE_HOST).map_or(&self.location, |(path, _)| path)
+    }
+
     /// Whether a recent moment can be restored.
     pub fn is_current(&self) -> bool {
         self.newest.is_some() && self.age <= self.age_limit

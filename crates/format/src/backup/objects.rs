@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster                    which cluster this is a backup of
+//! .host                      in a folder: the host of the first agent, which tells it from others with its path
 //! restores/NUMBER            one for each restore, which reserves a range of keys for it
 //! ID/cluster                 the same as `cluster`, for the timeline with this id
 //! ID/lineage                 the timelines from which it descends, and its nodes' addresses
@@ -59,6 +60,8 @@ const FRAME_BYTES: usize = 28;
 const COMPRESSION_MAX: u64 = 255;
 
 pub const CLUSTER: &str = "cluster";
+/// It is plain text, without a frame. Earlier releases pass over names that begin with a dot.
+pub const HOST: &str = ".host";
 pub const NEWEST: &str = "newest";
 pub const PARTIAL: &str = "partial";
 pub const OLDEST: &str = "oldest";

@@ -168,7 +168,8 @@ impl Node {
             .chain(unheard)
             .reduce(|all, one| format!("{all}; {one}"));
         let silence = self.context.now - *at;
-        let status = BackupStatus { age: status.age.saturating_add(silence), trouble, ..status.clone() };
+        let (location, age) = (status.path().to_owned(), status.age.saturating_add(silence));
+        let status = BackupStatus { location, age, trouble, ..status.clone() };
         Some(BackupReport { status, silence })
     }
 

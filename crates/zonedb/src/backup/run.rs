@@ -117,8 +117,10 @@ async fn keep_going(
     switches: &mut Switches,
 ) -> Result<()> {
     let operator = crate::operate::operator(&args.access)?;
+    let (named, to) = (store.clone(), args.to.clone());
+    let (name, is_first) = blocking(move || store::reported_name(&to, &*named)).await;
     let settings = Settings {
-        location: Some(store::canonical_name(&args.to)),
+        location: Some(name.clone()),
         interval: args.interval,
         snapshot_every: args.snapshot_every,
         keep: args.keep,
@@ -131,7 +133,8 @@ async fn keep_going(
     let place = store::canonical_name(&args.to);
     follower.spawn(witness::meet_other_agents(
         operator.clone(),
-        (place.clone(), settings.gap_min()),
+        (place.clone(), name, settings.gap_min()),
+        is_first,
         maps.clone(),
     ));
     loop {

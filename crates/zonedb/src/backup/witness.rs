@@ -79,10 +79,12 @@ pub async fn keep_receipts(
 }
 
 /// Tells the directory when this agent runs beside another location's, so that nodes which restart know to miss it.
-/// Each answers the other's last command, at most once an hour. With one location it records nothing.
+/// Each answers the other's last command, at most once an hour. With one location it records nothing, unless `is_first`
+/// says that it has given a folder its `name`. The receipts of two folders with one `path` are alike, so they would not meet.
 pub async fn meet_other_agents(
     operator: Operator,
-    (location, heard_within): (String, Duration),
+    (path, name, heard_within): (String, String, Duration),
+    is_first: bool,
     mut maps: watch::Receiver<Option<Arc<Map>>>,
 ) {
     // The map versions of the last look, and of the last command from elsewhere that has been answered.
@@ -93,12 +95,12 @@ pub async fn meet_other_agents(
             continue;
         }
         let Ok(commands) = operator.commands().await else { continue };
-        let latest = commands.iter().rfind(|it| Receipt::is_from_elsewhere(it, &location));
+        let latest = commands.iter().rfind(|it| Receipt::is_from_elsewhere(it, &path, &name));
         let latest = latest.map_or(0, |it| it.map_version);
-        if latest > answered.unwrap_or(0) {
+        if latest > answered.unwrap_or(0) || is_first && answered.is_none() {
             // What was there at the first look may be from an agent that this one replaces.
             let is_beside_another = answered.is_some();
-            let command = AgentNote { location: &location, heard_within, is_beside_another }.command();
+            let command = AgentNote { location: &name, heard_within, is_beside_another }.command();
             if operator.record(&command.name, &command.details).await.is_err() {
                 continue;
             }

@@ -1,7 +1,7 @@
 //! `zonedb log --from`: prints the transactions in a backup, for one row or as a feed with a cursor.
 
 use super::log_cursor::Bookmark;
-use super::log_games::{Games, Names};
+use super::log_games::{Games, MissingGame, Names};
 use super::log_json::NamedBy;
 use super::log_selection::{NamedRow, NamedTables, Selection};
 use super::{log_cursor, log_json, unless_reader_left};
@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use zonedb_backup::{Cursor, Error, Location, Page, Store, StoredBatch, show_time};
 use zonedb_format::log::{Story, Txn};
@@ -60,17 +60,67 @@ fn time_or_age(text: &str) -> Result<Timestamp> {
 }
 
 pub async fn run(location: &str, args: Args, follow: bool) -> Result<()> {
-    let (store, has_cursor) = (store::open(location, false)?, args.cursor.is_some());
-    let printed = blocking(move || print(&*store, &args, follow)).await;
+    let (location, has_cursor) = (location.to_owned(), args.cursor.is_some());
+    let printed = blocking(move || print(&location, &args, follow)).await;
     // A feed whose reader has left has not been delivered.
     if has_cursor { printed } else { unless_reader_left(printed) }
 }
 
-fn print(store: &dyn Store, args: &Args, follow: bool) -> Result<()> {
+fn print(location: &str, args: &Args, follow: bool) -> Result<()> {
+    // A cursor shows that the location has had a backup, and is not mistyped.
+    let has_been_read = args.cursor.as_ref().is_some_and(|path| path.exists());
+    let is_unmounted = |_: &_| has_been_read && !location.contains("://") && !Path::new(location).exists();
+    let store = &*patiently(|it| follow && is_unmounted(it), || store::open(location, false))?;
+    let (location, mut printer) =
+        patiently(|it| follow && is_outage(it, has_been_read.then_some(store)), || begin(store, args))?;
+    let mut first = Some(location);
+    let mut print_more = || {
+        let location = first.take().map_or_else(|| args.timeline.open(store), Ok)?;
+        location.check_cursor(&printer.cursor)?;
+        printer.print_from(&location, follow)
+    };
+    let ended = loop {
+        let ended = patiently(|it| follow && is_outage(it, Some(store)), &mut print_more);
+        if !follow || ended.is_err() {
+            break ended;
+        }
+    };
+    // What came before a gap is printed too, and is not repeated by the next run.
+    let finished = printer.release(printer.held.len()).and_then(|()| printer.save());
+    ended.and(finished)
+}
+
+/// Repeats an attempt for as long as its error may pass.
+fn patiently<T>(
+    may_pass: impl Fn(&anyhow::Error) -> bool,
+    mut attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    loop {
+        match attempt() {
+            Err(error) if may_pass(&error) => eprintln!("warning: {error}. Trying again."),
+            other => return other,
+        }
+        std::thread::sleep(REOPEN_AFTER);
+    }
+}
+
+/// Whether the store has failed, or has yet to be given a game. A store that has had a backup may also seem empty for a while,
+/// as a folder does that is not mounted.
+fn is_outage(error: &anyhow::Error, known: Option<&dyn Store>) -> bool {
+    let has_nothing = |store: &dyn Store| store.list("").map_or(true, |names| names.is_empty());
+    match error.downcast_ref() {
+        Some(Error::Store(_)) => true,
+        Some(_) => known.is_some_and(has_nothing),
+        None => error.is::<MissingGame>(),
+    }
+}
+
+/// Opens the backup, and finds where to begin. It prints no line.
+fn begin<'a>(store: &'a dyn Store, args: &'a Args) -> Result<(Location<'a>, Printer<'a>)> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}% {eta}")?;
     let progress = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
     progress.set_message("Reading the snapshots");
-    let mut location = args.timeline.open(store)?;
+    let location = args.timeline.open(store)?;
     let saved = args.cursor.as_deref().map(log_cursor::load).transpose()?.flatten();
     saved.iter().try_for_each(|it| location.check_cursor(&it.cursor))?;
     let (newest, mut games) = (location.newest_game_version()?, Games::default());
@@ -100,26 +150,7 @@ fn print(store: &dyn Store, args: &Args, follow: bool) -> Result<()> {
     let (held, saved) = Default::default();
     let mut printer = Printer { args, selection, cursor, described, saved, games, held, progress };
     printer.save()?;
-    let mut ended = printer.print_from(&location, follow);
-    while follow && ended.as_ref().err().is_none_or(is_outage) {
-        if let Err(outage) = ended {
-            printer.progress.suspend(|| eprintln!("warning: {outage}. Trying again."));
-            std::thread::sleep(REOPEN_AFTER);
-        }
-        ended = args.timeline.open(store).map_err(Into::into).and_then(|reopened| {
-            location = reopened;
-            location.check_cursor(&printer.cursor)?;
-            printer.print_from(&location, follow)
-        });
-    }
-    // What came before a gap is printed too, and is not repeated by the next run.
-    let finished = printer.release(printer.held.len()).and_then(|()| printer.save());
-    ended.and(finished)
-}
-
-/// Whether the store has failed, which it may not do for long.
-fn is_outage(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Store(_)))
+    Ok((location, printer))
 }
 
 /// A transaction with only the changes that are to be printed.

@@ -15,6 +15,16 @@ const GAME_WITHIN: Duration = Duration::from_secs(30);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 const GAMES_KEPT: usize = 8;
 
+/// The agent may be unable to store a game for any length of time.
+#[derive(Debug)]
+pub struct MissingGame(u64);
+
+impl std::fmt::Display for MissingGame {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "the backup lacks version {} of the game", self.0)
+    }
+}
+
 /// What is needed to print the transactions of one game.
 pub struct Names {
     pub version: u64,
@@ -67,7 +77,7 @@ impl Games {
                     Names { version, signatures: Signatures::of(&game), schema: game.schema },
                 );
             } else if began.elapsed() > GAME_WITHIN {
-                bail!("the backup lacks version {wanted} of the game");
+                bail!(MissingGame(wanted));
             } else {
                 std::thread::sleep(ASK_EVERY);
             }

@@ -19,6 +19,8 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 use zonedb_backup::{Error, Result, Store};
+use zonedb_format::backup::BackupStatus;
+use zonedb_format::backup::objects::{CLUSTER, HOST};
 
 /// How many objects are read and decoded at once.
 const READERS: usize = 16;
@@ -172,6 +174,25 @@ pub fn canonical_name(location: &str) -> String {
     folder.map_or_else(|| location.trim_end_matches('/').into(), |it| it.display().to_string())
 }
 
+/// The name by which an agent reports its location to the nodes, and whether it is the first to use that.
+///
+/// Folders on two machines may have one path, and a shared folder may have agents on several. So a folder goes by the host that
+/// first wrote to it, and records that.
+pub fn reported_name(location: &str, store: &dyn Store) -> (String, bool) {
+    let name = canonical_name(location);
+    if location.contains("://") {
+        return (name, false);
+    }
+    let own = gethostname::gethostname().to_string_lossy().into_owned();
+    let may_be_backup = store.list("").is_ok_and(|names| {
+        names.iter().any(|it| it == CLUSTER)
+            || names.iter().all(|it| it.starts_with('.') || it == "lost+found")
+    });
+    let is_first = may_be_backup && store.create(HOST, own.clone().into()) == Ok(true);
+    let first = store.get(HOST).ok().flatten().map_or(own, |it| String::from_utf8_lossy(&it).into_owned());
+    (format!("{name}{}{first}", BackupStatus::BEFORE_HOST), is_first)
+}
+
 /// Closes a backup's folder to other users. It may have been made by hand, or by an earlier release.
 pub fn make_private(location: &str) {
     if !location.contains("://")
@@ -201,12 +222,19 @@ fn if_present<T>(answer: object_store::Result<T>) -> object_store::Result<Option
     }
 }
 
-/// The library gives an S3 server's status only as text. That of a full server is 507.
+/// The library gives an S3 server's answer only as text. A full server's status is 507. A bucket's quota has no status of its own,
+/// so it is told by the answer's code or message. The rest of the text has the object's name, which may be anything.
 fn has_no_room(error: &object_store::Error) -> bool {
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
     let mut kinds = causes.filter_map(|it| Some(it.downcast_ref::<std::io::Error>()?.kind()));
+    let text = error.to_string().to_lowercase();
+    let elements = ["<code>", "<message>"].map(|tag| text.split_once(tag)?.1.split('<').next());
+    let names_quota = |it: &str| it.contains("quota") || it.contains("storage cap");
+    // These statuses are for a quota of requests, or for a fault that passes.
+    let is_passing = ["429 too many requests", "503 service unavailable"].iter().any(|it| text.contains(it));
     kinds.any(|kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
-        || error.to_string().contains("507 Insufficient Storage")
+        || text.contains("507 insufficient storage")
+        || !is_passing && elements.into_iter().flatten().any(names_quota)
 }
 
 impl Store for Objects {

@@ -4,6 +4,8 @@ use super::*;
 use axum::http::{Method, StatusCode, Uri};
 use std::sync::Mutex;
 
+const HEADERS: [(&str, &str); 2] = [("etag", "1"), ("last-modified", "Tue, 05 Jan 2027 09:30:00 GMT")];
+
 /// What the mock does with the next write.
 enum Quirk {
     /// It stores nothing, and answers 409.
@@ -14,6 +16,8 @@ enum Quirk {
     Slow(Duration),
     /// It takes the body, and never answers.
     Silent,
+    /// It refuses this write and all later ones, with this status and these elements.
+    Refusal(u16, &'static str),
 }
 
 #[derive(Default)]
@@ -32,6 +36,13 @@ fn mock(quirks: Vec<Quirk>, timeout: Duration) -> Objects {
             tokio::time::sleep(delay).await;
         } else if let Some(Quirk::Silent) = quirk {
             std::future::pending::<()>().await;
+        } else if let Some(Quirk::Refusal(status, elements)) = quirk {
+            state.lock().unwrap().quirks.push(Quirk::Refusal(status, elements));
+            return (
+                StatusCode::from_u16(status).unwrap(),
+                HEADERS,
+                format!("<Error>{elements}</Error>").into(),
+            );
         }
         let (objects, name) = (&mut state.lock().unwrap().objects, uri.path().to_owned());
         let (status, body) = match (method, quirk) {
@@ -44,11 +55,7 @@ fn mock(quirks: Vec<Quirk>, timeout: Duration) -> Objects {
             (Method::DELETE, _) => (StatusCode::OK, objects.remove(&name)),
             _ => (StatusCode::OK, objects.get(&name).cloned()),
         };
-        (
-            status,
-            [("etag", "1"), ("last-modified", "Tue, 05 Jan 2027 09:30:00 GMT")],
-            body.unwrap_or_default(),
-        )
+        (status, HEADERS, body.unwrap_or_default())
     };
     let listener = RUNTIME.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
     let builder = AmazonS3Builder::new()
@@ -102,6 +109,38 @@ fn a_large_upload_that_is_never_answered_is_soon_made_again() {
     store.create("segment", segment.clone()).unwrap();
     let get = || store.get("segment").ok();
     assert_eq!(std::iter::repeat_with(get).flatten().next(), Some(Some(segment)));
+}
+
+/// Bug reports-2.
+#[test]
+fn a_bucket_at_its_quota_counts_as_full_and_no_other_refusal_does() {
+    for (status, elements, is_full) in [
+        (400, "<Code>XMinioAdminBucketQuotaExceeded</Code>", true),
+        (403, "<Code>QuotaExceeded</Code>", true),
+        (403, "<Code>AccessDenied</Code><Message>Bucket size quota is reached</Message>", true),
+        (403, "<Code>AccessDenied</Code><Resource>/bucket/quota</Resource>", false),
+        (429, "<Code>RequestQuotaExceeded</Code>", false),
+    ] {
+        let store = mock(vec![Quirk::Refusal(status, elements)], TIMEOUT);
+        assert_eq!(store.put("quota", Bytes::new()).unwrap_err().is_full(), is_full, "{elements}");
+        assert_eq!(store.create("quota", Bytes::new()).unwrap_err().is_full(), is_full, "{elements}");
+    }
+}
+
+/// Bug shift-3.
+#[test]
+fn a_folder_is_reported_with_the_host_that_first_wrote_to_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (store, path) = (Objects::in_folder(root.path().into()).unwrap(), root.path().to_str().unwrap());
+    store.put("photos", Bytes::new()).unwrap();
+    let (own, is_first) = reported_name(path, &store);
+    assert_eq!((is_first, store.list("").unwrap()), (false, vec!["photos".into()]));
+    store.put(CLUSTER, Bytes::new()).unwrap();
+    assert_eq!([(); 2].map(|()| reported_name(path, &store)), [(own.clone(), true), (own.clone(), false)]);
+    store.put(HOST, "elsewhere".into()).unwrap();
+    let status = BackupStatus { location: reported_name(path, &store).0, ..BackupStatus::default() };
+    assert!(status.location != own && status.location.ends_with("elsewhere"));
+    assert_eq!(status.path(), canonical_name(path));
 }
 
 #[test]

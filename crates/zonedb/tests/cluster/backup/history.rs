@@ -244,6 +244,29 @@ fn a_cursor_moves_only_past_lines_that_were_written_and_keeps_its_first_since() 
     assert_eq!(store.printed(FEED), later);
 }
 
+/// Bug reports-5. The folder is not mounted when the follower starts, and is then empty for a while.
+#[tokio::test]
+async fn a_follower_waits_for_a_folder_that_is_away() {
+    let store = Store::golden("2");
+    let all = store.printed(&[]);
+    store.begin_feed(&[]);
+    let [away, output, errors] = ["away", "output", "errors"].map(|name| store.folder.path().join(name));
+    std::fs::rename(&store.location, &away).unwrap();
+    let mut follower = tokio::process::Command::from(store.log(FEED));
+    follower.arg("--follow").stdout(File::create(&output).unwrap()).stderr(File::create(&errors).unwrap());
+    let mut follower = follower.kill_on_drop(true).spawn().unwrap();
+    let until = async |path: &Path, text: &str| {
+        eventually(text, async || std::fs::read_to_string(path).unwrap().contains(text).then_some(())).await
+    };
+    until(&errors, "Trying again").await;
+    std::fs::rename(&away, &store.location).unwrap();
+    until(&output, &all).await;
+    std::fs::rename(&store.location, &away).unwrap();
+    std::fs::create_dir(&store.location).unwrap();
+    until(&errors, "no zonedb backup in that place. Trying again").await;
+    assert!(follower.try_wait().unwrap().is_none());
+}
+
 #[test]
 fn a_gap_names_its_shards_and_the_time_to_go_on_from() {
     let store = Store::golden("3-version-3");

@@ -511,10 +511,11 @@ async fn the_status_names_a_location_whose_agent_has_died_beside_another() {
         until_status(&cluster, &format!("in {}", stores[speaking].location), true).await;
         agents[paused].resume();
     }
-    let missed = format!("the agent for {} has not been heard from", stores[0].location);
-    let is_noted = |it: &Command| {
-        AgentNote::of(it).is_some_and(|it| it.is_beside_another && it.is_for(&stores[0].location))
-    };
+    let host = std::fs::read_to_string(format!("{}/.host", stores[0].location)).unwrap();
+    let name = format!("{} on the host {host}", stores[0].location);
+    let missed = format!("the agent for {name} has not been heard from");
+    let is_noted =
+        |it: &Command| AgentNote::of(it).is_some_and(|it| it.is_beside_another && it.is_for(&name));
     eventually("the agent's note", async || {
         cluster.operator.commands().await.ok()?.into_iter().find(is_noted)
     })
