@@ -34,6 +34,10 @@ The first version retried every exception, and the simulator failed many seeds, 
 
 Only the game can say which it means, and a way to say so would be a new feature.
 
+## The part that could be fixed
+
+Each of those rules fails alone. Together, and with two more conditions, they are safe for a newcomer who has not played yet, which is [wicket-5](wicket-5-bad-publish-uses-up-the-hook.md). A player who has a row or has played stays in one of the two situations above.
+
 ## Test
 
 `a_connect_hook_that_throws_runs_after_the_fix_for_a_player_who_is_still_there` in `crates/shard/tests/shard/throwing.rs` is expected to fail.

@@ -33,7 +33,7 @@ use zonedb_format::map::GATEWAY_TIMEOUT;
 use zonedb_format::shard::leases::{Lease, Leases, OTHER_SESSIONS, Status};
 use zonedb_format::shard::stopwatch::{Reading, Stopwatch};
 use zonedb_format::shard::system_change::SystemChange;
-use zonedb_model::logic::Entry;
+use zonedb_model::logic::{Entry, RunErrorKind};
 use zonedb_model::planted::Bug;
 use zonedb_model::{CallId, Cells, GatewayId, Moment, RowId, SessionId, Timestamp, rare};
 
@@ -135,7 +135,14 @@ pub fn plan_hook(
     let scene = Scene { row, caller: Some(row.key()), origin, ..Scene::default() };
     let scene =
         Scene { awaits_fix: matches!(entry, Entry::Disconnect) && tx.state.rows.contains_key(&row), ..scene };
-    let run = Failure::split(tx.run(context, entry, &Cells::default(), scene))?;
+    let run = tx.run(context, entry, &Cells::default(), scene);
+    let has_thrown = matches!(&run, Err(Failure::Rejected(error)) if error.kind == RunErrorKind::Threw);
+    let run = Failure::split(run)?;
+    if has_thrown && matches!(entry, Entry::Connect) && !tx.state.rows.contains_key(&row) {
+        tx.writer.lease_watch.owed.insert(row, context.game_version);
+    } else {
+        tx.writer.lease_watch.owed.remove(&row);
+    }
     let plan = run.map(|(_, plan)| plan).inspect_err(|reason| tx.log_failure(entry, row, reason));
     Ok(plan.unwrap_or_default())
 }
@@ -198,6 +205,7 @@ pub fn check_leases(state: &mut State, writer: &mut Writer, context: &mut Contex
     watch.looked_at = (review.steady, wall);
     if wall >= watch.next_scan || watch.next_scan - wall > LEASE_CHECK_EVERY {
         watch.next_scan = wall + LEASE_CHECK_EVERY;
+        watch.owed.retain(|row, _| state.system_state.leases.get(row).is_some_and(|leases| leases.online));
         let has_gone = |leases: &Leases| leases.online && leases.held.iter().all(Lease::has_lapsed);
         writer.waits.retain_hooks(|row| state.system_state.leases.get(&row).is_some_and(has_gone));
         let changed = state

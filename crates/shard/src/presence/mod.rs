@@ -5,4 +5,5 @@ pub mod gateways;
 mod kicks;
 pub mod leases;
 pub mod news;
+pub mod owed_hooks;
 mod rechecks;

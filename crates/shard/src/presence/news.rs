@@ -5,7 +5,7 @@
 
 use crate::limits::LEASES_PER_ROW;
 use crate::outputs::Held;
-use crate::presence::{admission, leases, rechecks};
+use crate::presence::{admission, leases, owed_hooks, rechecks};
 use crate::txn::completing::Obstacle;
 use crate::txn::context::Context;
 use crate::txn::plan::Plan;
@@ -103,10 +103,16 @@ fn open_lease(mut tx: Transaction, context: &mut Context, news: &Presence, done:
     let connects = context.greets(row)
         && !news.is_beside_verdict()
         && (!leases.online || is_new && Bug::ConnectHookForEverySession.is_planted());
-    let hook = match connects.then(|| plan_connect_hook(&mut tx, context, row)).transpose() {
+    let hook = if !connects && !news.is_beside_verdict() && owed_hooks::is_due(&tx, context, row) {
+        owed_hooks::plan(&mut tx, context, row)
+    } else {
+        connects.then(|| plan_connect_hook(&mut tx, context, row)).transpose()
+    };
+    let hook = match hook {
         Ok(hook) => hook,
         Err(decline) => return tx.reply(Err(decline)),
     };
+    let connects = hook.is_some();
     if is_new || connects {
         leases.held.push(lease);
         leases.online |= connects;
@@ -118,7 +124,7 @@ fn open_lease(mut tx: Transaction, context: &mut Context, news: &Presence, done:
     tx.answer(if connects { Cause::Connect(row) } else { Cause::Upkeep }, done)
 }
 
-fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) -> Result<Plan, Decline> {
+pub fn plan_connect_hook(tx: &mut Transaction, context: &mut Context, row: RowId) -> Result<Plan, Decline> {
     let turned_away = Decline::Limit(Limit::ConnectHook);
     if tx.writer.lease_watch.turns_away(row, context.wall, context.game_version) {
         return Err(turned_away);

@@ -9,7 +9,7 @@ use crate::limits::{OVERTAKEN_TIMER_DELAY_MAX, STAMP_MAX, shorten};
 use crate::messaging::{dead_letters, exchanges};
 use crate::moves::row_transfers;
 use crate::outputs::Held;
-use crate::presence::news;
+use crate::presence::{news, owed_hooks};
 use crate::txn::completing::Failure;
 use crate::txn::context::Context;
 use crate::txn::effects::Scene;
@@ -156,6 +156,19 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
             .filter(|it| matches!(it, Decline::Limit(_)));
         return Held::new(Position(0), Err(limit.unwrap_or(Decline::Early)));
     }
+    let keep_from = calls.keep_from(call, limits.outcomes_per_session);
+    if call.row.key() == call.id.caller && owed_hooks::is_due(&tx, context, call.row) {
+        tx.claims.clone_from(&call.claims);
+        match owed_hooks::plan(&mut tx, context, call.row) {
+            Ok(None) => {}
+            Ok(Some(plan)) => {
+                tx.carry_out(plan, context.schema);
+                tx.finish(Cause::Connect(call.row));
+                return Held::new(Position(0), Err(Decline::Early));
+            }
+            Err(_) => return tx.reply(Err(Decline::Early)),
+        }
+    }
     if tx.must_wait(context, Entry::Call(name), call.id.caller) {
         rare!("shard: call of a throttled function");
         return tx.reply(Err(Decline::Early));
@@ -165,7 +178,6 @@ fn serve_call(mut tx: Transaction, context: &mut Context, call: &Call, has_waite
     if has_waited && tx.writer.agenda.next_timer(tx.state, call.row).is_some_and(is_long_overdue) {
         return defer_to_stay(tx, call.row);
     }
-    let keep_from = calls.keep_from(call, limits.outcomes_per_session);
 
     let lines = tx.writer.lines.len();
     let Ok(run) = Failure::split(run_call(&mut tx, context, name, call)) else {

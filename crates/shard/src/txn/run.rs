@@ -128,8 +128,20 @@ impl<'a> Transaction<'a> {
             }
             return match met.filter(|(obstacle, _)| obstacle.holds_up(entry, &scene)) {
                 Some((obstacle, reason)) => Err(Failure::NotNow(Hindrance { obstacle, reason, took })),
-                None => result.map_err(Failure::Rejected),
+                None => result
+                    .inspect(|(_, plan)| self.end_owed_hook(context, &scene, plan))
+                    .map_err(Failure::Rejected),
             };
+        }
+    }
+
+    /// A player whose call has led to a change is no longer owed its connect hook. See `presence::owed_hooks`.
+    fn end_owed_hook(&mut self, context: &Context, scene: &Scene, plan: &Plan) {
+        if !self.writer.lease_watch.owed.is_empty()
+            && let Some((table, origin)) = context.schema.presence.zip(scene.origin)
+            && !plan.changes_nothing(self.state, &self.writer.agenda)
+        {
+            self.writer.lease_watch.owed.remove(&RowId::new(table, origin.caller));
         }
     }
 

@@ -18,6 +18,8 @@ pub struct LeaseWatch {
     pub repeated: Vec<Kick>,
     /// The rows whose connect hooks have lately gone beyond a limit, with when, and the version of the game that ran.
     pub turned_away: BTreeMap<RowId, (Timestamp, u64)>,
+    /// The players who are owed their connect hooks, with the version of the game under which those threw. See `owed_hooks`.
+    pub owed: BTreeMap<RowId, u64>,
 }
 
 impl LeaseWatch {
@@ -30,6 +32,7 @@ impl LeaseWatch {
             due: VecDeque::new(),
             repeated: Vec::new(),
             turned_away: BTreeMap::new(),
+            owed: BTreeMap::new(),
         }
     }
 

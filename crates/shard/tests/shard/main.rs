@@ -19,6 +19,7 @@ mod loads;
 mod lookups;
 mod migrations;
 mod moves;
+mod owed_hooks;
 mod paging;
 mod precision;
 mod properties;
