@@ -4,19 +4,18 @@ use crate::load_job::{first_word, picked_zone, record_id};
 use crate::moving::record_of_former_job;
 use crate::{JobFile, Operator, Result};
 use ring::digest::{SHA256, digest};
+use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::map::Map;
 use zonedb_format::request::{AroundLoad, HeldJob, Outcome};
-use zonedb_model::schema::{Field, Schema, Table};
-use zonedb_model::{ColumnId, NewRow, TableId, Value, codec};
+use zonedb_model::schema::{Field, Schema, Table, Type};
+use zonedb_model::{Cells, ColumnId, Key, NewRow, Point, TableId, Value, codec};
 
 /// A summary of a load's rows.
 #[derive(Default)]
 pub(crate) struct Contents {
-    /// The sum of the hashes of the rows that have no keys, so their order does not matter.
-    keyless: Option<u64>,
-    /// The names of the load's tables.
-    tables: BTreeSet<String>,
+    /// Under the present names, and under the first ones if the game has had others.
+    namings: Vec<Naming>,
     /// For each table of the load: the columns that have a default which no row has had so far, each with that default.
     unused_defaults: BTreeMap<TableId, Vec<(Field, Value)>>,
     /// The other columns that have one, each with its name and the hash of that default.
@@ -27,10 +26,73 @@ fn hash(bytes: &[u8]) -> u64 {
     first_word(&digest(&SHA256, bytes))
 }
 
-/// A move keeps the names of tables and columns, but not their ids.
-fn hash_by_names(table: &Table, row: &NewRow) -> u64 {
-    let cells = table.columns.iter().filter_map(|column| Some((&column.name, row.cells.get(column.id)?)));
-    hash(&codec::encode(&(&table.name, BTreeMap::from_iter(cells))))
+/// A load's rows without any id. A move keeps the present names and no ids, and a rename keeps the first names.
+#[derive(Default)]
+struct Naming {
+    /// The name of each of the game's tables, with those of its columns.
+    names: BTreeMap<TableId, (String, BTreeMap<ColumnId, String>)>,
+    /// The sum of the hashes of the rows that have no keys, so their order does not matter.
+    keyless: Option<u64>,
+}
+
+/// A value that has names in place of ids.
+#[derive(Serialize)]
+enum Named<'a> {
+    Plain(Value),
+    /// An owner, or a room with a point in it.
+    Row(&'a str, Key, Option<Point>),
+    List(Vec<Self>),
+    /// The name is a variant's or a table's.
+    Fields(&'a str, BTreeMap<&'a str, Self>),
+}
+
+impl Naming {
+    fn new(schema: &Schema, by_first_names: bool) -> Self {
+        let names_in = |table: &Table| {
+            let renamed = if by_first_names { schema.former_members(table) } else { Vec::new() };
+            let column = |it: &Field| {
+                let first = renamed.iter().find(|(_, present)| *present == it.name);
+                (it.id, first.map_or(&it.name, |(former, _)| former).clone())
+            };
+            let name = if by_first_names { schema.first_name_of(table) } else { &table.name };
+            (table.id, (name.to_owned(), table.columns.iter().map(column).collect()))
+        };
+        Self { names: schema.tables.iter().map(names_in).collect(), keyless: None }
+    }
+
+    fn add(&mut self, table: &Table, row: &NewRow) {
+        let (name, columns) = &self.names[&table.id];
+        let cells = table
+            .columns
+            .iter()
+            .filter_map(|it| Some((&*columns[&it.id], self.named(&it.kind, row.cells.get(it.id)?))));
+        let hash = hash(&codec::encode(&Named::Fields(name, cells.collect())));
+        self.keyless = Some(self.keyless.unwrap_or(0).wrapping_add(hash));
+    }
+
+    fn table(&self, id: TableId) -> &str {
+        self.names.get(&id).map_or("", |(name, _)| name)
+    }
+
+    fn named<'a>(&'a self, kind: &'a Type, value: Value) -> Named<'a> {
+        let fields = |name, all: &'a [Field], cells: Cells| {
+            let cell = |it: &'a Field| Some((&*it.name, self.named(&it.kind, cells.get(it.id)?)));
+            Named::Fields(name, all.iter().filter_map(cell).collect())
+        };
+        match (kind, value) {
+            (_, Value::Row(owner)) => Named::Row(self.table(owner.table()), owner.key(), None),
+            (_, Value::InRoom(room, at)) => Named::Row(self.table(room.table()), room.key(), Some(at)),
+            (Type::List(kind), Value::List(items)) => {
+                Named::List(items.into_iter().map(|item| self.named(kind, item)).collect())
+            }
+            (Type::Struct(declared), Value::Struct(cells)) => fields("", &declared.fields, cells),
+            (Type::Enum(choices), Value::Variant(id, cells)) => match choices.variant(id) {
+                Some(variant) => fields(&variant.name, &variant.fields, cells),
+                None => Named::Plain(Value::Variant(id, cells)),
+            },
+            (_, value) => Named::Plain(value),
+        }
+    }
 }
 
 /// The columns that a new row may leave out, each with what it is then given.
@@ -44,15 +106,17 @@ fn defaults_of(schema: &Schema, table: &Table) -> Vec<(Field, Value)> {
 }
 
 impl Contents {
+    pub fn new(schema: &Schema) -> Self {
+        let first = schema.has_former_names().then(|| Naming::new(schema, true));
+        Self { namings: [Naming::new(schema, false)].into_iter().chain(first).collect(), ..Self::default() }
+    }
+
     pub fn add(&mut self, schema: &Schema, row: &NewRow) {
         let Some(table) = schema.table(row.table) else { return };
         if row.key.is_none() {
-            self.keyless = Some(self.keyless.unwrap_or(0).wrapping_add(hash_by_names(table, row)));
+            self.namings.iter_mut().for_each(|naming| naming.add(table, row));
         }
-        let unused = self.unused_defaults.entry(table.id).or_insert_with(|| {
-            self.tables.insert(table.name.clone());
-            defaults_of(schema, table)
-        });
+        let unused = self.unused_defaults.entry(table.id).or_insert_with(|| defaults_of(schema, table));
         for (column, default) in
             unused.extract_if(.., |(column, default)| column.read(&row.cells) == *default)
         {
@@ -64,14 +128,18 @@ impl Contents {
     /// The records by which the rows without keys are known: by their values, and by their file, since a publish can change
     /// their encoding. They have the form of a former job's, so that a move carries them along.
     pub fn records(&self, file: Option<&JobFile>) -> Vec<HeldJob> {
-        let Some(rows) = self.keyless else { return Vec::new() };
-        let of_file = file.map(|file| {
-            let mut hash = file.hash_of_text().clone();
-            hash.update(&codec::encode(&self.tables));
-            first_word(&hash.finish())
-        });
+        let mut hashes = BTreeSet::new();
+        for naming in self.namings.iter().filter(|it| it.keyless.is_some()) {
+            let tables = BTreeSet::from_iter(self.unused_defaults.keys().map(|id| naming.table(*id)));
+            hashes.extend(naming.keyless);
+            hashes.extend(file.map(|file| {
+                let mut hash = file.hash_of_text().clone();
+                hash.update(&codec::encode(&tables));
+                first_word(&hash.finish())
+            }));
+        }
         let record = |hash| record_of_former_job(record_id("", format!("rows {hash}")));
-        of_file.into_iter().chain([rows]).map(record).collect()
+        hashes.into_iter().map(record).collect()
     }
 
     /// The record of each default that some row has, with its column's name.

@@ -114,7 +114,7 @@ impl Operator {
         let map = self.latest_map().await?;
         let id = name.map_or_else(|| Load::job_of(zonedb_net::random()), job_id);
         let (mut online, mut turns) = (FastSet::default(), FastMap::default());
-        let (mut exact, mut contents) = (FastSet::default(), Contents::default());
+        let (mut exact, mut contents) = (FastSet::default(), Contents::new(&map.game.schema));
         let rows = rows.inspect(|(_, row)| {
             row.iter().for_each(|it| contents.add(&map.game.schema, &it.row));
             if let Ok(FileRow { row, source: Some(_), .. }) = row

@@ -3,7 +3,7 @@
 use crate::keys::IncomingKeys;
 use crate::shared_changes::{Discards, Loss, losses};
 use crate::{Error, Operator, PATIENCE, Result, Status};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use zonedb_format::Peer;
 use zonedb_format::map::Holds;
@@ -41,6 +41,8 @@ pub struct FileTimers {
     pub rows: BTreeMap<RowId, (Vec<Timer>, Vec<Key>)>,
     /// The world is being moved and has fired no timer yet, so the rows that exist get theirs too.
     pub are_for_all_rows: bool,
+    /// The rows with a timer that may have fired in this world already. None of them may be created.
+    pub overdue: BTreeSet<RowId>,
 }
 
 /// What leads from one version of the shared tables to a file's contents.
@@ -115,6 +117,18 @@ impl Operator {
         {
             keys.add_named(&map, named, contents.source.as_ref());
             timers.push((*id, own.clone()));
+        }
+        let mut overdue = timers.iter().map(|(id, _)| *id).filter(|id| file.overdue.contains(id));
+        if let Some((table, key)) =
+            overdue.next().and_then(|id| Some((map.game.schema.table(id.table())?, id.key())))
+        {
+            return Err(Error::Failed(format!(
+                "nothing was changed: {} rows would come back with timers that have come due since the export, and that \
+                 may have fired in this world already. The first is {} {key}. Delete those that have from the file. To \
+                 have the others fire, give --fire-overdue",
+                overdue.count() + 1,
+                table.name
+            )));
         }
         if !timers.is_empty() && map.cluster_version < ClusterVersion::FOURTH {
             return Err(Error::Failed(

@@ -150,6 +150,12 @@ impl Schema {
         self.table(only.table).filter(|_| self.table_named(name).is_none())
     }
 
+    /// The name that a table had before it was first renamed.
+    pub fn first_name_of<'a>(&'a self, table: &'a Table) -> &'a str {
+        let mut records = self.evolution(table.id).into_iter().flat_map(|it| &it.former_names);
+        records.find(|it| it.holder == Holder::Table).map_or(&table.name, |it| &it.name)
+    }
+
     /// Whether any table or column has given up a name.
     pub fn has_former_names(&self) -> bool {
         self.evolutions().any(|it| !it.former_names.is_empty())

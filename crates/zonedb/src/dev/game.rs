@@ -2,6 +2,7 @@
 
 use super::scenery;
 use crate::operate::publish::{check_end_of_pause, conclude, survey};
+use crate::operate::share;
 use crate::project;
 use anyhow::{Error, Result};
 use include_dir::{Dir, include_dir};
@@ -96,7 +97,8 @@ impl Source {
                 let read = |rows: &mut SharedRows| {
                     rows.add_json(&text).map_err(|why| anyhow::anyhow!("{name}: {why}"))
                 };
-                crate::operate::share::share(operator, &name, read, &[], Discards::UpToHalf, false).await
+                let consent = share::Consent { discards: Discards::UpToHalf, fires_overdue: true };
+                share::share(operator, &name, read, &[], consent, false).await
             }
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return,
             Err(error) => Err(anyhow::anyhow!("cannot read {}: {error}", file.display())),

@@ -36,6 +36,7 @@ migration, so it refuses an exported row that has had other migrations than its 
 of accounts that this world does not know, by the lines or by claims.ndjson beside the file, the load needs --accounts.
 A line's `timers` are set along with its row, which needs a key. Those that are overdue fire at once, unless the game
 is paused. If the line is of this world's own past, an overdue timer that does not repeat needs --fire-overdue.
+Once a move has ended, that goes for every exported line.
 Each is like {"handler": "end", "due": "2027-01-05T09:30:00Z", "args": {}}, with `interval_micros` if it repeats.
 To move a whole world, publish its game with --for-load, so that nothing runs before all is there. Then first load
 claims.ndjson itself with --accounts keep, which makes all its accounts known.
@@ -182,14 +183,12 @@ pub async fn run(mut args: Args) -> Result<()> {
                 &mut notes,
             )),
         };
-    let (mut without_hook, mut overdue, now) = (0, 0, Clock::start().wall());
+    let (mut without_hook, mut overdue, now) = (0, BTreeMap::<_, usize>::new(), Clock::start().wall());
     let rows = rows.map(|(line, mut row)| {
         spinner.inc(1);
         if let Ok(FileRow { row, source: Some(source), timers, .. }) = &mut row {
             sources.insert(source.cluster);
-            if phase != Phase::Moving && source.cluster.is_related_to(map.world.history) {
-                overdue += timers.iter().filter(|it| it.repeat_micros.is_none() && it.due <= now).count();
-            }
+            *overdue.entry(source.cluster).or_default() += timers::overdue(timers, now);
             // This world has had its own hooks for the players of its own past.
             source.online &= !source.cluster.is_related_to(map.world.history);
             without_hook +=
@@ -227,13 +226,14 @@ pub async fn run(mut args: Args) -> Result<()> {
             load.changed_defaults.join("`, `"),
             load.missing
         );
-        ensure!(
-            args.fire_overdue
-                || overdue == 0
-                || operator.has_begun(job.as_deref()).await.context(UNCHANGED)?,
-            "{UNCHANGED}: {overdue} timers of these lines have come due since the export, and may have fired in this world \
-             already. Delete those that have from the lines. To have the others fire, give --fire-overdue"
-        );
+        for (cluster, overdue) in overdue.into_iter().filter(|(_, count)| *count > 0 && !args.fire_overdue) {
+            ensure!(
+                !timers::may_have_fired(&operator, &map, cluster).await.context(UNCHANGED)?
+                    || operator.has_begun(job.as_deref()).await.context(UNCHANGED)?,
+                "{UNCHANGED}: {overdue} timers of these lines have come due since the export, and may have fired in this \
+                 world already. Delete those that have from the lines. To have the others fire, give --fire-overdue"
+            );
+        }
         ensure!(
             !is_incomplete || phase != Phase::Moving,
             "{UNCHANGED}: these lines are marked `incomplete`, because their world had work that no file carries. Export it \

@@ -5,6 +5,7 @@ use super::spreadsheet::{Dialect, JSON_NOT_UTF_8, decode_json};
 use super::timers::{self, SharedTimers};
 use crate::project::SHARED_TABLES;
 use anyhow::{Context, Result, anyhow, ensure};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use zonedb_operator::{Discards, FileTimers, Operator, Shared};
 use zonedb_protocol::json::SharedRows;
 use zonedb_script::Handlers;
 use zonedb_server::access::Access;
+use zonedb_server::clock::Clock;
 use zonedb_server::printing::one_line;
 
 const FORMAT: &str = r#"A JSON file is one object, with a list of rows for each table:
@@ -25,7 +27,8 @@ change at once. If this command is interrupted, the change is made whole or not 
 The command lists the rows that it deletes, and the values that go back to a default or to nothing because the file
 leaves them out. It needs --discard if the file has no row for a table, or no value for a column that has some. So it
 does if the file deletes rows or resets values in more than 10 rows of one table.
-An export's timers are set for the rows that the command creates, in the same change. Other rows keep their own."#;
+An export's timers are set for the rows that the command creates, in the same change. Other rows keep their own.
+If the export may be of this world's own past, an overdue timer that does not repeat needs --fire-overdue."#;
 
 #[derive(clap::Args)]
 #[command(after_help = FORMAT)]
@@ -42,6 +45,9 @@ pub struct Args {
     /// Migrations in which exported rows may differ from this world, because the rows fit the running game as they are.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     ignore_migrations: Vec<String>,
+    /// Set the overdue timers of rows from this world's own past, although they may have fired here since the export.
+    #[arg(long)]
+    fire_overdue: bool,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -59,10 +65,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let names = Vec::from_iter(args.file.iter().map(|path| path.display().to_string())).join(" + ");
     let operator = super::reach(&args.access).await?;
-    println!(
-        "{}",
-        share(&operator, &names, read, &args.file, Discards::Named(&args.discard), args.check).await?
-    );
+    let consent = Consent { discards: Discards::Named(&args.discard), fires_overdue: args.fire_overdue };
+    println!("{}", share(&operator, &names, read, &args.file, consent, args.check).await?);
     Ok(())
 }
 
@@ -82,13 +86,19 @@ fn add_file(rows: &mut SharedRows, path: &Path, file: File, dialect: &Dialect) -
     added.map_err(|why| anyhow!(why))
 }
 
+/// What a change may do, beyond what any may.
+pub struct Consent<'a> {
+    pub discards: Discards<'a>,
+    pub fires_overdue: bool,
+}
+
 /// `read` adds the rows of what `file` names. Any of the `paths` may be in an export's folder. Returns some lines that say what changed.
 pub async fn share(
     operator: &Operator,
     file: &str,
     read: impl FnOnce(&mut SharedRows) -> Result<()>,
     paths: &[PathBuf],
-    discards: Discards<'_>,
+    Consent { discards, fires_overdue }: Consent<'_>,
     only_check: bool,
 ) -> Result<String> {
     let map = operator.latest_map().await?;
@@ -101,8 +111,16 @@ pub async fn share(
     let game = spent::with_spent(&map.game, &spent);
     let mut rows = SharedRows { destination, ..SharedRows::new(&game.schema) };
     read(&mut rows)?;
-    let timers =
+    let mut timers =
         read_timers(&rows, &game, phase).with_context(|| format!("{file}: {}", Source::TIMERS_MEMBER))?;
+    let now = Clock::start().wall();
+    let overdue = timers.rows.iter().filter(|(_, (own, _))| timers::overdue(own, now) > 0);
+    let overdue = BTreeSet::from_iter(overdue.map(|(id, _)| *id));
+    if let Some(source) = rows.contents.source.as_ref().filter(|_| !fires_overdue && !overdue.is_empty())
+        && timers::may_have_fired(operator, &map, source.cluster).await?
+    {
+        timers.overdue = overdue;
+    }
     for (table, had) in &rows.migrations {
         spent.extend(Spent::ignored(table, had, &rows.ignored_migrations));
     }

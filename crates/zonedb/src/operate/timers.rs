@@ -4,10 +4,12 @@ use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use std::time::{Duration, UNIX_EPOCH};
+use zonedb_format::map::Map;
 use zonedb_format::shard::timers::{Timer, insert_timer};
 use zonedb_model::named_keys::keys_in_fields;
 use zonedb_model::schema::{self, Field, Schema};
-use zonedb_model::{Key, Timestamp};
+use zonedb_model::{HistoryId, Key, Phase, Timestamp};
+use zonedb_operator::Operator;
 use zonedb_protocol::json::{self, Unambiguous};
 use zonedb_script::Handlers;
 
@@ -62,6 +64,18 @@ pub struct SharedTimers {
     pub table: String,
     pub key: Key,
     pub timers: Vec<ExportedTimer>,
+}
+
+/// How many of these timers do not repeat and are due by `now`.
+pub fn overdue(timers: &[Timer], now: Timestamp) -> usize {
+    timers.iter().filter(|it| it.repeat_micros.is_none() && it.due <= now).count()
+}
+
+/// Whether the timers that this cluster has exported may have fired in the world, which does not remember that.
+/// A moved world may have had the rows of any cluster, since it knows only the last of several that were moved in turn.
+pub async fn may_have_fired(operator: &Operator, map: &Map, cluster: HistoryId) -> Result<bool> {
+    Ok(zonedb_script::phase_of(&map.game) != Phase::Moving
+        && (cluster.is_related_to(map.world.history) || operator.was_moved().await?))
 }
 
 /// The parameters of a timer's handler, unless the game has lost that or no longer takes the timer's arguments.

@@ -206,7 +206,10 @@ async fn a_shared_row_gets_its_exported_timers_just_when_it_is_created() {
     let last = file["sale"].as_array_mut().unwrap().pop().unwrap();
     stdout(give(&world, &["share", "a.json"], &file).await);
     file["sale"].as_array_mut().unwrap().push(last);
-    assert!(stdout(give(&world, &["share", "a.json"], &file).await).contains("1 rows get their timers"));
+    // Bug quill-6.
+    assert!(stderr_of_failure(give(&world, &["share", "a.json"], &file).await).contains("may have fired"));
+    let shared = stdout(world.cli(&["share", "a.json", "--fire-overdue"]).await);
+    assert!(shared.contains("1 rows get their timers"));
     eventually("the third to end again", async || (ends().await[2] == 1).then_some(())).await;
     assert_eq!(ends().await, [0, 0, 1]);
 }

@@ -4,9 +4,13 @@ use super::files::{bare, call, exported, give, publish};
 use super::games::rows;
 use super::{stderr_of_failure, stdout};
 use crate::harness::{Cluster, eventually, take_turn};
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use zonedb_model::Phase;
 use zonedb_operator::JobFile;
+
+const AUCTION: &str = "export const lot = table({ id: t.key() }), sale = table({ id: t.key() });
+    export const end = handler({}, (ctx) => { ctx.insert(sale, {}); ctx.delete(lot, ctx.key); });
+    export const offer = call(lot, {}, (ctx) => { ctx.insert(lot, { id: ctx.key }); ctx.setTimer(lot, ctx.key, end, 1); });";
 
 /// Bug k-load-twice.
 #[tokio::test(flavor = "multi_thread")]
@@ -47,14 +51,11 @@ async fn rows_without_keys_are_made_again_only_under_a_name_that_the_operator_gi
 /// Bug k-load-twice. The line is exported in a pause, and its timer fires after that.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_line_of_the_worlds_own_past_does_not_fire_its_timer_again_unasked() {
-    let game = "export const lot = table({ id: t.key() }), sale = table({ id: t.key() });
-        export const end = handler({}, (ctx) => { ctx.insert(sale, {}); ctx.delete(lot, ctx.key); });
-        export const offer = call(lot, {}, (ctx) => { ctx.insert(lot, { id: ctx.key }); ctx.setTimer(lot, ctx.key, end, 1); });";
     let mut cluster = Cluster::start(bare()).await;
-    stdout(publish(&cluster, game, &["--pause"]).await);
+    stdout(publish(&cluster, AUCTION, &["--pause"]).await);
     call(&mut cluster, "offer").await;
     exported(&cluster, "lot.jsonl").await;
-    stdout(publish(&cluster, game, &[]).await);
+    stdout(publish(&cluster, AUCTION, &[]).await);
     let sales = async |count| (rows(&cluster, "sale").await.len() == count).then_some(());
     eventually("the sale", async || sales(1).await).await;
     // A later export would take the file's place.
@@ -62,6 +63,82 @@ async fn a_line_of_the_worlds_own_past_does_not_fire_its_timer_again_unasked() {
     assert!(stderr_of_failure(cluster.cli(&["load", "lot.jsonl"]).await).contains("may have fired"));
     stdout(cluster.cli(&["load", "lot.jsonl", "--fire-overdue"]).await);
     eventually("the second sale", async || sales(2).await).await;
+}
+
+/// Bug quill-6. The timer fires in the world that takes over.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_of_a_moves_export_does_not_fire_its_timer_again_unasked() {
+    let _turn = take_turn().await;
+    let (mut old, new) = (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    stdout(publish(&old, AUCTION, &["--pause"]).await);
+    call(&mut old, "offer").await;
+    let line = exported(&old, "lot.jsonl").await;
+    stdout(publish(&new, AUCTION, &["--for-load"]).await);
+    let file = old.folder().join("out/lot.jsonl");
+    stdout(new.cli(&["load", file.to_str().unwrap(), "--accounts", "keep"]).await);
+    stdout(publish(&new, AUCTION, &[]).await);
+    eventually("the sale", async || rows(&new, "sale").await.pop()).await;
+    let refusal = stderr_of_failure(give(&new, &["load", "lost.jsonl"], line).await);
+    assert!(refusal.contains("may have fired"), "{refusal}");
+}
+
+/// Bug cairn-2. The new world gives the owners' table, the struct's fields and the variants other ids.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_without_keys_are_known_after_renames_and_a_move() {
+    let game = |table: &str, column: &str, (fields, variants): (&str, &str)| {
+        format!(
+            "export const chest = table({{ id: t.key() }});
+             export const {table} = table({{ id: t.key(), at: t.owner(chest), {column}: t.u8(){},
+               cut: t.struct({{ {fields} }}), hue: t.enum({variants}) }}){};",
+            if column == "n" { "" } else { ".was('n')" },
+            if table == "gem" { "" } else { ".was('gem')" },
+        )
+    };
+    let gem = |table: &str, column: &str| {
+        let at = json!({ "table": "chest", "key": 1 });
+        json!({ "table": table, "row": { "at": at, column: 5, "cut": { "a": 1, "b": 2 }, "hue": "red" } })
+    };
+    // The space makes the file's bytes differ from the first one's.
+    let refuses = async |world: &Cluster, line: Json| {
+        let refusal = stderr_of_failure(give(world, &["load", "copy.jsonl"], format!(" {line}")).await);
+        assert!(refusal.contains("a job of another name"), "{refusal}");
+    };
+    let (first, other) =
+        (("a: t.u8(), b: t.u8()", "'red', 'blue'"), ("b: t.u8(), a: t.u8()", "'blue', 'red'"));
+    let _turn = take_turn().await;
+    let (old, new) = (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    stdout(publish(&old, &game("gem", "n", first), &[]).await);
+    stdout(give(&old, &["load", "chests.jsonl"], json!({ "table": "chest", "row": { "id": 1 } })).await);
+    stdout(give(&old, &["load", "gems.jsonl"], gem("gem", "n")).await);
+    exported(&old, "chest.jsonl").await;
+    stdout(publish(&old, &game("jewel", "carats", first), &[]).await);
+    refuses(&old, gem("jewel", "carats")).await;
+
+    let moved = |game: String| format!("export const ant = table({{ id: t.key() }}); {game}");
+    stdout(publish(&new, &moved(game("gem", "n", other)), &["--for-load"]).await);
+    stdout(new.cli(&["load", old.folder().join("out/chest.jsonl").to_str().unwrap()]).await);
+    stdout(publish(&new, &moved(game("gem", "n", other)), &[]).await);
+    refuses(&new, gem("gem", "n")).await;
+    stdout(publish(&new, &moved(game("jewel", "n", other)), &[]).await);
+    refuses(&new, gem("jewel", "n")).await;
+}
+
+/// What is left of bug cairn-2.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the rock is made again")]
+async fn rows_without_keys_are_known_after_a_rename_and_then_a_move() {
+    let renamed = "export const stone = table({ id: t.key() }).was('rock');";
+    let _turn = take_turn().await;
+    let (old, new) = (Cluster::start_out_of_turn(bare()).await, Cluster::start_out_of_turn(bare()).await);
+    stdout(publish(&old, "export const rock = table({ id: t.key() });", &[]).await);
+    stdout(give(&old, &["load", "rocks.jsonl"], json!({ "table": "rock", "row": {} })).await);
+    stdout(publish(&old, renamed, &[]).await);
+    exported(&old, "stone.jsonl").await;
+    stdout(publish(&new, renamed, &["--for-load"]).await);
+    stdout(new.cli(&["load", old.folder().join("out/stone.jsonl").to_str().unwrap()]).await);
+    stdout(publish(&new, renamed, &[]).await);
+    give(&new, &["load", "stones.jsonl"], json!({ "table": "stone", "row": {} })).await;
+    assert_eq!(rows(&new, "stone").await.len(), 1, "the rock is made again");
 }
 
 /// Bug shift-5. Each job is stopped before its first row.
