@@ -654,7 +654,8 @@ impl Host for Draft<'_> {
         // A minted key is never used for a second row. To put back a row that this run has deleted is only an update.
         if key.is_minted() && !self.state.rows.contains_key(&id) {
             return Err(format!(
-                "a chosen key must be below {}, since a generated key cannot be used again: leave the key out",
+                "a chosen key must be below {}, since a generated key cannot be used again: leave the key out, or derive \
+                 one with keyOf",
                 Key::FIRST_MINTED
             ));
         }

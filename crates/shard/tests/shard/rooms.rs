@@ -414,3 +414,29 @@ fn a_zone_says_which_rooms_are_missing_whatever_its_clock() {
     let Ok(Answer::Done { outcome, .. }) = answer else { panic!("{answer:?}") };
     assert_eq!(outcome, Outcome::Committed(Value::List(vec![Value::Row(room)])));
 }
+
+/// Bug season-14.
+#[test]
+fn a_party_whose_key_was_generated_has_one_room_under_a_derived_key() {
+    let mut world = World::running(
+        "import { call, keyOf, request, room, t, table } from 'zonedb';
+        export const hero = table({ id: t.key() }), party = table({ id: t.key() });
+        export const cave = room({ id: t.key(), visits: t.u8() }).size(9, 9);
+        export const gather = call(hero, {}, (ctx) => ctx.insert(party, {}));
+        export const dig = call(hero, { party: t.key() }, (ctx, args) => ctx.insert(cave, { id: args.party, visits: 0 }));
+        export const enter = call(hero, { party: t.key() }, (ctx, args) => ctx.ask(cave, keyOf(`party ${args.party}`), visit));
+        export const visit = request({}, (ctx) => {
+          if (!ctx.get(cave, ctx.key)) ctx.insert(cave, { id: ctx.key, visits: 0 });
+          ctx.update(cave, ctx.key, { visits: ctx.get(cave, ctx.key).visits + 1 });
+        });",
+    );
+    let party = [world.call(key_at(A, 0), "gather", &[]).unwrap()];
+    for zone in [A, B] {
+        let call = world.new_call(key_at(zone, 0), "enter", &party);
+        world.send(&call);
+    }
+    let caves = world.rows().into_iter().filter(|(_, id, _)| world.schema.is_room(id.table()));
+    let visits = caves.map(|(_, _, cave)| crate::game::int(&cave, zonedb_model::ColumnId(1)));
+    assert_eq!(Vec::from_iter(visits), [2]);
+    assert!(world.call(key_at(A, 0), "dig", &party).unwrap_err().contains("keyOf"));
+}
