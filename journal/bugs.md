@@ -125,12 +125,12 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [k-hook-throws](bugs/k-hook-throws-connect-hook-that-throws-counts-as-run.md) | An `onConnect` that throws counts as having run | open |
 | [wicket-1](bugs/wicket-1-thrown-connect-loses-disconnect.md) | A throwing `onConnect` cost its player `onDisconnect`, or overwrote its play | fixed |
 | [wicket-4](bugs/wicket-4-old-gateway-loses-both-hooks.md) | On a gateway of release 0.5, a throwing `onConnect` lost both hooks | fixed |
-| [wicket-5](bugs/wicket-5-bad-publish-uses-up-the-hook.md) | A bad publish still uses up `onConnect` | open, as k-hook-throws |
+| [wicket-5](bugs/wicket-5-bad-publish-uses-up-the-hook.md) | A bad publish still uses up `onConnect` | partly fixed |
 | [wicket-3](bugs/wicket-3-mended-hook-is-late.md) | A mended `onConnect` came 30 s late if the publish added an index | closed: the retry is undone |
 | [latch-4](bugs/latch-4-stopped-gateway-disowns-its-guests.md) | While a gateway is down, its guests are disowned and play new characters | fixed |
 | [latch-7](bugs/latch-7-guest-of-two-realms-loses-one.md) | A guest of two realms that share a signing secret loses the second's character when its library is upgraded | fixed |
 | [vault-2](bugs/vault-2-early-nodes-trim-the-history.md) | Nodes that started before the directory's trimmed the log that the backup lacked | fixed |
-| [loom-4](bugs/loom-4-package-hides-what-is-not-exported.md) | A package hides what the game fails to export | partly fixed |
+| [loom-4](bugs/loom-4-package-hides-what-is-not-exported.md) | A package hides what the game fails to export | fixed |
 
 ## Wrong answers
 
@@ -363,12 +363,13 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [vault-3](bugs/vault-3-renamed-owner-is-not-told.md) | A feed was not told that an owner's or a room's table had been renamed | fixed |
 | [vault-4](bugs/vault-4-new-loader-misses-the-game.md) | The new loader could not take over a feed, and then silently missed a rename | fixed |
 | [vault-6](bugs/vault-6-share-drops-apostrophes.md) | `share` silently took apostrophes out of a designer's text | fixed |
-| [loom-1](bugs/loom-1-former-name-of-a-handler.md) | A renamed handler's timers run another handler, or die in a rollback | partly fixed |
-| [loom-2](bugs/loom-2-publish-loses-onconnect.md) | A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row | partly fixed |
+| [loom-1](bugs/loom-1-former-name-of-a-handler.md) | A renamed handler's timers run another handler, or die in a rollback | fixed |
+| [loom-2](bugs/loom-2-publish-loses-onconnect.md) | A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row | fixed |
 | [loom-3](bugs/loom-3-move-pays-a-renamed-tick-twice.md) | A move pays a renamed daily tick twice | fixed |
 | [loom-7](bugs/loom-7-export-of-0-5-forgets-start-hooks.md) | A move from an export of release 0.5 runs a removed start hook again | fixed |
 | [loom-8](bugs/loom-8-move-forgets-a-migration.md) | A move forgets a migration that its game leaves out, and it then runs on every row | fixed |
 | [loom-9](bugs/loom-9-renamed-function-whose-name-is-reused.md) | A renamed migration, start hook or tick runs again if another takes its name | partly fixed |
+| [quill-6](bugs/quill-6-moved-world-fires-a-timer-again.md) | After a move, a reloaded line fired its timer again | fixed |
 | [x-rim-beside-a-narrowed-mirror](bugs/x-rim-beside-a-narrowed-mirror.md) | The check of rims fails in one seed, just after a mirror has been narrowed | fixed |
 
 ## Security
@@ -839,8 +840,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | fixed |
 | [season-10](bugs/season-10-deleted-player-outlives-keep.md) | A deleted player outlives `--keep` after a restart of all nodes | open |
 | [x-gaps-while-writers-move](bugs/x-gaps-while-writers-move.md) | The backup of a large world had gaps in calm play | fixed |
-| [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | open |
-| [season-15](bugs/season-15-new-table-cannot-be-given-up.md) | A bad publish's new table can never be given up, if an `.orIn()` or a `t.owner()` has named it | open |
+| [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | fixed |
+| [season-15](bugs/season-15-new-table-cannot-be-given-up.md) | A bad publish's new table can never be given up, if an `.orIn()` or a `t.owner()` has named it | partly fixed |
 | [season-18](bugs/season-18-two-calls-of-one-name-both-vanish.md) | Two files export calls of one name, and the game has neither | fixed |
 | [sockets-10](bugs/sockets-10-jwt-expires-twice-in-the-queue.md) | A newcomer whose JWT expires twice in the queue of logins is refused for good | fixed |
 | [sockets-14](bugs/sockets-14-q-row-filter-and-rust-clients-of-0-4.md) | A filter with `q.row()` locks out Rust clients of 0.4, which the changelog does not say | fixed |

@@ -1,6 +1,6 @@
 # loom-2: A publish that loses `onConnect` is accepted, and `onDisconnect` then runs twice in a row
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Class:** wrong answer
 
@@ -10,10 +10,10 @@
 
 **Cause:** A publish guarded only `onDisconnect`.
 
-**Fix:** A publish is refused if a table loses its `onConnect` and keeps an `onDisconnect`. No flag waives that, since it would need another exception in C10, and an empty hook does the same job. `zonedb dev` only warns. A game that has only ever had `onDisconnect` may still gain `onConnect`, which does not run for those who are online.
+**Fix:** A publish is refused if a table loses its `onConnect` and keeps an `onDisconnect`. No flag waives that, since it would need another exception in C10, and an empty hook does the same job. `zonedb dev` only warns.
 
-**What is left:** [Rechecks](../rechecks.md) could run the new hook, but a lease records only that its player is online, and not whether the game then had an `onConnect`. That needs a new stored form of leases, which has not been built.
+A table that has only `onDisconnect` gains an `onConnect` only if `--break-handlers` names that, since it does not run for those who are online. To run it for them would need a new stored form of leases, and would come in the midst of their play, as in [wicket-1](wicket-1-thrown-connect-loses-disconnect.md). An operator who cannot do without it publishes while nobody is online.
 
-**Cost:** Such a game has to keep an empty `onConnect`.
+**Cost:** Such a game has to keep an empty `onConnect`, and the other needs that flag once.
 
 **Test:** `a_table_that_keeps_its_disconnect_hook_keeps_its_connect_hook` in `crates/script/tests/logic/functions.rs`. It was seen to fail without the fix. The finder's script holds unchanged.

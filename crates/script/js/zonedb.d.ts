@@ -401,7 +401,7 @@ declare module "zonedb" {
    * `onConnect` for all who are connected, unless they are still online in that table. Calls that are made before
    * their gateway hears of that publish do not wait for the hook. Other changes to the hooks run nothing, and hooks
    * that are gone mark nobody offline. So a publish that takes `onDisconnect` from its table must name it, and one that
-   * takes only `onConnect` is refused.
+   * takes only `onConnect` is refused. One that adds `onConnect` to an `onDisconnect` must name the new hook.
    *
    * If the hook exceeds a limit of a run, none of the connection's calls to the player's row runs. A client that had
    * been welcomed stops after its second try, and reports the error. In a game with `onAdmit` the client is not

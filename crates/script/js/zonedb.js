@@ -293,6 +293,13 @@ function needAllExported(results) {
   for (const error of census.values()) if (!excused.has(packageCallOf(error))) throw error;
 }
 
+/** Refuses a declaration that `export *` has left out because another file has its name, whoever has made it. */
+function needNoClash(exports) {
+  for (const [name, value] of globalThis.__zonedb_census.starred.flatMap(Object.entries)) {
+    if (name !== "default" && !(name in exports) && census.has(value)) throw census.get(value);
+  }
+}
+
 /**
  * Refuses the game unless it exports this declaration. It is for those that no other code names, so that nothing else
  * would notice them missing. With `insteadOf`, the game is refused only if it exports that one.
@@ -756,7 +763,10 @@ export function __describe(exports) {
     declared.copies,
     found.map(([, value]) => value),
   );
-  if (census) needAllExported(found.map(([, value]) => value));
+  if (census) {
+    needAllExported(found.map(([, value]) => value));
+    needNoClash(exports);
+  }
   for (const [source, error] of choices?.unused ?? []) if (choices.read.has(source.table)) throw error;
   const columns = new Set(declared.columns.splice(0));
   for (const { type, error } of declared.indexedParams.splice(0)) if (!columns.has(type)) throw error;
@@ -768,7 +778,8 @@ export function __describe(exports) {
     if (value instanceof Table) Reflect.set(value, "exportedAs", name);
   }
   const describe = ([name, value]) => {
-    const { number, spec, reach, is_shared, former_name, onReply, undo, text } = value;
+    const { number, spec, reach, is_shared, former_name, onReply, undo } = value;
+    const text = value.text ?? (spec.handler || spec.request ? String(value.run) : undefined);
     const room_size = value instanceof Room ? (value.size_mm ?? { x: 0, y: 0 }) : undefined;
     const parts = [onReply && "replied", undo && "returned"].filter(Boolean);
     return { name, number, spec, reach, is_shared, former_name, parts, room_size, text };

@@ -3,6 +3,7 @@
 use crate::compound::{self, EnumSpec, StructSpec};
 use crate::rounding::ExactDefault;
 use crate::signatures::{Role, Signatures};
+use crate::stateless::without_places;
 use crate::{evolution, migrate, queries};
 use serde::Deserialize;
 use serde_json::Value as Json;
@@ -55,6 +56,8 @@ pub(crate) struct Handler {
     pub is_request: bool,
     /// Which of `replied` and `returned` it has.
     pub parts: Vec<String>,
+    /// Its function's JavaScript.
+    pub text: String,
 }
 
 impl Handler {
@@ -247,6 +250,10 @@ pub(crate) fn read(
 }
 
 impl Declared {
+    pub fn handler(&self, name: &str) -> Option<&Handler> {
+        self.handlers.iter().find(|it| it.name == name)
+    }
+
     /// Does nothing unless the export is a handler or a request.
     fn add_handler(&mut self, name: &str, export: &Export, reading: &Reading) -> Result<(), String> {
         let (Spec::Handler(specs) | Spec::Request(specs)) = &export.spec else { return Ok(()) };
@@ -258,6 +265,7 @@ impl Declared {
             params: by_id(params(&mut self.signatures, Role::Handler, name, specs, reading)?),
             is_request,
             parts: export.parts.clone(),
+            text: export.text.as_deref().map(without_places).unwrap_or_default(),
         });
         if is_request && !self.schema.extensions.contains(&Extension::Requests) {
             self.schema.extensions.push(Extension::Requests);
@@ -270,7 +278,7 @@ impl Declared {
         let mut params = |role, specs| params(&mut self.signatures, role, &export.name, specs, reading);
         let required =
             |roles: &Option<_>| roles.clone().map(|roles| Requirement { name: export.name.clone(), roles });
-        let code = export.text.as_ref().map(|text| crc32fast::hash(text.as_bytes()));
+        let code = export.text.as_deref().map(|text| crc32fast::hash(without_places(text).as_bytes()));
         match &export.spec {
             Spec::Table(specs) => {
                 let id = reading.ids.get(export.number)?;

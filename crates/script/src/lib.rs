@@ -99,6 +99,8 @@ pub struct Consent {
     pub drops: Vec<String>,
     /// The migrations that the world has had, and that are not meant to run again.
     pub spent: Vec<String>,
+    /// The tables of owners and rooms that no place names, in a world that stands still. A table may lose these.
+    pub vacant: Vec<TableId>,
 }
 
 /// The same as [`compile`], with the operator's consent to some changes.
@@ -130,7 +132,7 @@ pub fn compile_with_any_filters(
     evolution::record(&mut declared, &previous.schema, &consent.drops)?;
     let before = functions::exported(old.as_ref(), &previous.schema);
     evolution::check_spent_migrations(&declared, &previous.schema, &consent.spent, &before)?;
-    may_follow(&previous.schema, &declared.schema)?;
+    may_follow(&previous.schema, &declared.schema, &consent.vacant)?;
     soundness::check(&declared, &previous.schema)?;
     unexported::check(&program, sources)?;
     rooms::check_lost_hooks(&previous.schema, &declared.schema, &consent.drops)?;
@@ -198,7 +200,7 @@ pub fn broken_handlers(old: &Game, new: &Game) -> Vec<(String, String)> {
         // There is nothing to compare with before the first game, or if another version of zonedb compiled it.
         (Err(_), _) => return Vec::new(),
     };
-    let reused = functions::reused_aliases(&old.schema, &new);
+    let reused = functions::reused_aliases(&old, &new);
     let check = |old: declare::Handler| {
         let new = new.handlers.iter().find(|new| new.name == old.name);
         // A former name breaks along with the present one, unless another handler takes it.

@@ -2,11 +2,12 @@
 //! stay valid and keep its meaning. The same goes for the arguments of messages and timers that are under way.
 
 use crate::declare::Handler;
+use crate::rooms::{HOW_TO_VACATE, is_given_up};
 use zonedb_model::schema::{Field, Schema, Table, Type};
-use zonedb_model::{Cells, ColumnId, ColumnSet, Value};
+use zonedb_model::{Cells, ColumnId, ColumnSet, TableId, Value};
 
-/// `Err` says what would be lost, and what to do instead.
-pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
+/// `Err` says what would be lost, and what to do instead. For `vacant`, see [`crate::Consent`].
+pub fn may_follow(old: &Schema, new: &Schema, vacant: &[TableId]) -> Result<(), String> {
     for table in &old.tables {
         let name = &table.name;
         let evolution = new.evolution(table.id).cloned().unwrap_or_default();
@@ -29,19 +30,25 @@ pub fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
             }
             Some(next) => {
                 table_may_follow(table, next, reset, evolution.renamed)?;
-                owners_may_follow((old, table), (new, next))?;
+                owners_may_follow((old, table), (new, next), vacant)?;
             }
         }
     }
-    crate::rooms::may_follow(old, new)
+    crate::rooms::may_follow(old, new, vacant)
 }
 
-fn owners_may_follow((old, was): (&Schema, &Table), (new, is): (&Schema, &Table)) -> Result<(), String> {
-    let lost = old.owners(was).iter().find(|owner| !new.owners(is).contains(owner));
+fn owners_may_follow(
+    (old, was): (&Schema, &Table),
+    (new, is): (&Schema, &Table),
+    vacant: &[TableId],
+) -> Result<(), String> {
+    let is_lost =
+        |owner: &&TableId| !new.owners(is).contains(owner) && !is_given_up(new, is.id, **owner, vacant);
+    let lost = old.owners(was).iter().find(is_lost);
     match lost.and_then(|owner| old.table(*owner)).zip(is.column(ColumnId::PLACE)) {
         Some((owner, place)) => Err(format!(
             "the new type of `{}.{}` cannot hold all its old values, since some may be owned by a `{}`: keep that table \
-             among its owners",
+             among its owners. {HOW_TO_VACATE}",
             is.name, place.name, owner.name
         )),
         None => Ok(()),

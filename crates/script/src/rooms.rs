@@ -102,17 +102,26 @@ pub(crate) fn check_lost_hooks(old: &Schema, new: &Schema, drops: &[String]) -> 
     }
 }
 
+/// Whether a table's places may stop naming `named`, which the game drops. No row shows which events are under way.
+pub(crate) fn is_given_up(new: &Schema, table: TableId, named: TableId, vacant: &[TableId]) -> bool {
+    new.is_dropped(named) && vacant.contains(&named) && new.table(table).is_some_and(|it| !it.is_event())
+}
+
+/// How to give up a table that places name.
+pub(crate) const HOW_TO_VACATE: &str = "To drop it, see that no row is there, publish the running game with --pause, run \
+    `zonedb export`, and then publish this game with --drop";
+
 /// Every stored place must stay valid, so rooms may only grow, and a table may only be allowed into more of them.
-pub(crate) fn may_follow(old: &Schema, new: &Schema) -> Result<(), String> {
+pub(crate) fn may_follow(old: &Schema, new: &Schema, vacant: &[TableId]) -> Result<(), String> {
     let name = |id: TableId| new.table(id).filter(|_| !new.is_dropped(id)).map(|table| &table.name);
     for contents in old.rooms().into_iter().flat_map(|rooms| &rooms.contents) {
         let Some(table) = name(contents.table) else { continue };
-        for &room in &contents.rooms {
+        for &room in contents.rooms.iter().filter(|it| !is_given_up(new, contents.table, **it, vacant)) {
             let (was, room_name) = (old.room_bounds(room), &old.tables[usize::from(room.0)].name);
             let is = new.room_bounds(room).filter(|_| new.rooms_for(contents.table).contains(&room));
             let Some((was, is)) = was.zip(is) else {
                 return Err(format!(
-                    "a `{table}` may still be in a `{room_name}`: keep that room, and keep it in the .orIn()"
+                    "a `{table}` may still be in a `{room_name}`: keep that room, and keep it in the .orIn(). {HOW_TO_VACATE}"
                 ));
             };
             if was.within(is) != was {

@@ -26,6 +26,15 @@ const RESERVED: &str = "__zonedb_";
 pub(crate) type Edit = (u32, String);
 pub(crate) type Refusal = (Span, String);
 
+/// A function's text without the files and lines that [`enforce`] has put before the names of its captured variables.
+pub(crate) fn without_places(text: &str) -> String {
+    fn without_last_place(part: &str) -> Option<&str> {
+        let (file, line) = part.strip_suffix(": `")?.rsplit_once(':')?;
+        line.parse::<u32>().ok().and(file.rsplit_once('"')).map(|(before, _)| before)
+    }
+    text.split_inclusive(": `").map(|part| without_last_place(part).unwrap_or(part)).collect()
+}
+
 pub(crate) fn enforce(name: &str, mut module: Module) -> Result<Module, String> {
     let place = |span: Span| format!("{name}:{}", module.source_line(locate(&module.code, span.start)));
     let allocator = Allocator::default();

@@ -33,7 +33,7 @@ pub fn check_succession(
 ) -> Result<Vec<String>, String> {
     let (broken, mut warnings) = (broken_handlers(old, new), Vec::new());
     let (lookalikes, lost_hook) = (lookalikes(old, new), lost_disconnect_hook(old, new));
-    let unpaired = lost_connect_hook(old, new);
+    let (unpaired, late_hook) = (lost_connect_hook(old, new), late_connect_hook(old, new));
     match waivers {
         Waivers::Named { handlers, ticks, migrations } => {
             check_handlers(&broken, handlers)?;
@@ -47,15 +47,20 @@ pub fn check_succession(
                     "the {harm}: keep exporting it, with an empty function if it has no work left"
                 ));
             }
+            if let Some((name, harm)) = late_hook.filter(|(name, _)| !handlers.contains(name)) {
+                return Err(format!(
+                    "the {harm}. If that does no harm, or nobody is online, publish with --break-handlers {name}"
+                ));
+            }
             check_lookalikes(&lookalikes, ticks, migrations)?;
         }
         Waivers::All => {
             warnings.extend(broken.iter().map(|(name, why)| {
                 format!("Messages and timers under way may become dead letters at `{name}`: {why}")
             }));
-            warnings.extend(lost_hook.map(|(_, harm)| format!("The {harm}")));
+            warnings.extend(lost_hook.into_iter().chain(late_hook).map(|(_, harm)| format!("The {harm}")));
             warnings.extend(unpaired.map(|harm| format!("The {harm}")));
-            warnings.extend(lookalikes.iter().map(|Lookalike { added, former }| {
+            warnings.extend(lookalikes.iter().map(|Lookalike { added, former, .. }| {
                 format!(
                     "The {} `{}` may repeat what `{former}` has done",
                     wording(added.kind).noun,
@@ -97,9 +102,18 @@ fn lost_connect_hook(old: &Game, new: &Game) -> Option<String> {
     Some(format!("players who connect would get onDisconnect without the onConnect `{name}`"))
 }
 
+/// The name of a new `onConnect` that would not run for those who are owed an `onDisconnect`, with a sentence that says so.
+fn late_connect_hook(old: &Game, new: &Game) -> Option<(String, String)> {
+    old.schema.presence.filter(|table| new.schema.presence == Some(*table))?;
+    crate::examine(old).ok().filter(|it| it.connect.is_none())?.disconnect?;
+    let name = crate::examine(new).ok().filter(|it| it.disconnect.is_some())?.connect?;
+    let harm = format!("players who are online would get onDisconnect without the new onConnect `{name}`");
+    Some((name, harm))
+}
+
 /// Zones and rows record by name what they have had, so a renamed function would do its work again.
 fn check_lookalikes(lookalikes: &[Lookalike], ticks: &[String], migrations: &[String]) -> Result<(), String> {
-    let refusal = |Lookalike { added, former }: &Lookalike| {
+    let refusal = |Lookalike { added, former, is_rewritten }: &Lookalike| {
         let (name, Wording { noun, risk, flag }) = (&added.name, wording(added.kind));
         let named = if matches!(added.kind, FunctionKind::Migration(_)) { migrations } else { ticks };
         (!named.contains(name)).then(|| {
@@ -109,8 +123,9 @@ fn check_lookalikes(lookalikes: &[Lookalike], ticks: &[String], migrations: &[St
                      have been made here need it, publish with {flag} {name}"
                 );
             }
+            let fate = if *is_rewritten { "has been rewritten" } else { "is gone" };
             format!(
-                "the {noun} `{former}` is gone and `{name}` is new. If that is a rename, {risk}: keep the name. If it is \
+                "the {noun} `{former}` {fate} and `{name}` is new. If that is a rename, {risk}: keep the name. If it is \
                  meant to run now, publish with {flag} {name}"
             )
         })

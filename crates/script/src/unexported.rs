@@ -26,9 +26,28 @@ pub(crate) fn check(program: &Program, sources: &Sources) -> Result<(), String> 
     let imported: BTreeSet<_> = own.iter().flat_map(|name| written(name)).map(|(_, file)| file).collect();
     let idle_files = Vec::from_iter(imported.difference(&running).cloned());
     let packages = Vec::from_iter(program.modules.keys().filter(|name| !own.contains(*name)));
-    let prelude = format!("globalThis.__zonedb_census = {{ packages: {} }}", serde_json::json!(packages));
+    let prelude =
+        format!("globalThis.__zonedb_census = {{ packages: {}, starred: [] }}", serde_json::json!(packages));
     let inspection = Inspection { prelude: &prelude, idle_files: &idle_files, has_long_stacks: true };
-    Engine::start_with(program.clone(), Some(inspection), STEPS).map(drop)
+    Engine::start_with(noting_starred_files(program), Some(inspection), STEPS).map(drop)
+}
+
+/// A copy that gives the census the exports of each file which `export *` passes on to the entry file.
+fn noting_starred_files(program: &Program) -> Program {
+    let starred = |name: &str| {
+        let resolve = |import: String| program.resolve(name, &import).map(|file| (import, file));
+        Vec::from_iter(sources::starred_by(&program.modules[name].code).into_iter().filter_map(resolve))
+    };
+    let mut copy = program.clone();
+    for name in reached(program, starred) {
+        let code = &mut copy.modules.get_mut(&name).expect("it has been resolved").code;
+        for (index, (import, _)) in starred(&name).into_iter().enumerate() {
+            let (exports, import) = (format!("__zonedb_starred{index}"), serde_json::json!(import));
+            *code +=
+                &format!("\n;import * as {exports} from {import}; __zonedb_census.starred.push({exports});");
+        }
+    }
+    copy
 }
 
 /// Each import in a file's text, with the file that it means.

@@ -25,7 +25,8 @@ pub fn compile_sequence(base: &str) -> Vec<Arc<Game>> {
         let previous = games.last().map(|it| &**it);
         let past = previous.iter().flat_map(|game| game.schema.evolutions());
         let spent = past.flat_map(|evolution| evolution.migrations().cloned()).collect();
-        let game = zonedb_script::compile_with(&sources, previous, &Consent { drops, spent });
+        let game =
+            zonedb_script::compile_with(&sources, previous, &Consent { drops, spent, vacant: Vec::new() });
         games.push(game.expect("the simulator's game compiles").into());
     }
     games

@@ -36,7 +36,7 @@ pub fn compile_sequence(base: &str) -> Vec<Arc<Game>> {
         let sources =
             Sources::single(&[base, &constants, kept, if is_whole { optional } else { "" }].concat());
         let consent =
-            Consent { drops: Vec::new(), spent: Vec::from_iter(games.first().map(|_| "patch".into())) };
+            Consent { spent: Vec::from_iter(games.first().map(|_| "patch".into())), ..Consent::default() };
         let game = zonedb_script::compile_with(&sources, games.last().map(|it| &**it), &consent);
         games.push(
             game.and_then(|game| with_phase(&game, phase)).expect("the simulator's game compiles").into(),

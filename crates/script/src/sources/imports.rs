@@ -36,6 +36,17 @@ pub(super) fn of(name: &str, text: &str) -> (Format, BTreeSet<String>) {
     (Format::EsModule, for_values.map(|(import, _)| import.to_string()).collect())
 }
 
+/// What each `export * from` of a module's JavaScript names.
+pub(crate) fn starred_by(code: &str) -> Vec<String> {
+    let allocator = Allocator::default();
+    let record = Parser::new(&allocator, code, SourceType::mjs()).parse().module_record;
+    record
+        .star_export_entries
+        .iter()
+        .filter_map(|it| Some(it.module_request.as_ref()?.name.to_string()))
+        .collect()
+}
+
 /// What a CommonJS file may require after it has run.
 pub(super) fn required_in_functions(text: &str) -> BTreeSet<String> {
     let allocator = Allocator::default();

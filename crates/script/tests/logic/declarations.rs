@@ -157,7 +157,7 @@ fn additions_keep_ids_and_old_rows_read_their_defaults() {
     assert_eq!(world.call("f", []), Ok(Value::List(row)));
 
     let unaware = compile(text, None).unwrap().schema;
-    assert_says(zonedb_script::may_follow(&old.schema, &unaware), &["publish again"]);
+    assert_says(zonedb_script::may_follow(&old.schema, &unaware, &[]), &["publish again"]);
 }
 
 #[test]

@@ -20,7 +20,8 @@ fn publish_spent(
     let sources =
         Sources::single(&format!("{HEAD}import {{ event, migrate, shared }} from 'zonedb'; {text}"));
     let [drops, spent] = [drops, spent].map(|names| names.iter().map(|name| name.to_string()).collect());
-    let game = zonedb_script::compile_with(&sources, previous, &Consent { drops, spent })?;
+    let game =
+        zonedb_script::compile_with(&sources, previous, &Consent { drops, spent, vacant: Vec::new() })?;
     zonedb_script::load(&game).unwrap();
     assert!(zonedb_script::compile(&sources, Some(&game)) == Ok(game.clone()));
     Ok(game)

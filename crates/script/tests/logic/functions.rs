@@ -25,7 +25,7 @@ fn publish(texts: &[&str], named: &[&str]) -> Result<Game, String> {
         let next = zonedb_script::compile_with(
             &sources,
             Some(&game),
-            &Consent { drops: Vec::new(), spent: had.collect() },
+            &Consent { spent: had.collect(), ..Consent::default() },
         )?;
         let names =
             Vec::from_iter(named.iter().filter(|_| index + 1 == texts.len()).map(|it| it.to_string()));
@@ -131,8 +131,46 @@ fn a_renamed_function_must_be_named_although_another_takes_its_name() {
         assert_says(publish(&[&old, &both], &[]), &[&format!("{flag} b")]);
         assert_says(publish(&[&old, "", &both], &[]), &[&format!("{flag} b")]);
         publish(&[&old, &both], &["b"]).unwrap();
-        publish(&[&old, &(export("b", "({ level: 3 })") + &next)], &[]).unwrap();
+        assert_says(publish(&[&old, &next, &both], &[]), &[&format!("{flag} b")]);
+        // To rewrite a tick beside a new one is an ordinary edit. The new text of the other kinds would never run.
+        let edited = export("b", "({ level: 3 })") + &next;
+        if kind.starts_with("every") {
+            publish(&[&old, &edited], &[]).unwrap();
+        } else {
+            assert_says(publish(&[&old, &edited], &[]), &["`a` has been rewritten", &format!("{flag} b")]);
+            publish(&[&old, &edited], &["b"]).unwrap();
+        }
+        publish(&[&old, &next, &edited], &[]).unwrap();
     }
+}
+
+#[test]
+fn a_function_with_a_closure_keeps_its_text_on_another_line() {
+    let body = "{ const level = 2; return [1].map(() => ({ level }))[0]; }";
+    for (kind, flag) in KINDS {
+        let export = |name: &str| format!("export const {name} = {};", kind.replace("BODY", body));
+        assert_says(publish(&[&export("a"), "", &format!("\n{}", export("b"))], &[]), &[flag]);
+        let another = format!("export const b = {};\n", kind.replace("BODY", "({})"));
+        publish(&[&export("a"), &(another + &export("a"))], &[]).unwrap();
+    }
+}
+
+#[test]
+fn the_history_keeps_only_the_latest_texts_of_a_function() {
+    let texts = Vec::from_iter((0..12).map(|n| format!("export const a = everyZone(1000, () => {n});")));
+    let game = publish(&Vec::from_iter(texts.iter().map(String::as_str)), &[]).unwrap();
+    assert_eq!(game.schema.function_history().retired.len(), 8);
+}
+
+/// Bug loom-9. The same publish can be an edit of `a` beside a new tick.
+#[test]
+#[should_panic(expected = "the tick runs twice")]
+fn a_tick_that_is_renamed_and_edited_must_be_named_although_another_takes_its_name() {
+    let export = |name: &str, n: u8| format!("export const {name} = everyZone(1000, () => {n});");
+    assert!(
+        publish(&[&export("a", 1), &(export("b", 2) + &export("a", 9))], &[]).is_err(),
+        "the tick runs twice"
+    );
 }
 
 const RENAMING: &str = "const pay = handler({}, () => {}); export { pay as upkeep, pay as rent };";
@@ -144,6 +182,16 @@ fn another_handler_takes_a_former_name_only_if_the_publish_names_that() {
     let texts = [RENAMING, RENAMED, &reused];
     assert_says(publish(&texts, &[]), &["former name of `rent`", "--break-handlers upkeep"]);
     publish(&texts, &["upkeep"]).unwrap();
+}
+
+#[test]
+fn a_game_with_only_the_former_name_undoes_a_rename_just_if_the_handler_has_the_same_text() {
+    let handler = |name: &str, body: &str| format!("export const {name} = handler({{}}, () => {body});");
+    let texts = [RENAMING, RENAMED, &handler("upkeep", "1")];
+    assert_says(publish(&texts, &[]), &["former name of `rent`", "other text", "--break-handlers upkeep"]);
+    publish(&texts, &["upkeep"]).unwrap();
+    publish(&[RENAMING, RENAMED, &handler("upkeep", "{}"), &handler("upkeep", "1")], &[]).unwrap();
+    publish(&[RENAMING, &handler("rent", "rent"), &handler("upkeep", "upkeep")], &[]).unwrap();
 }
 
 #[test]
@@ -166,4 +214,9 @@ fn a_table_that_keeps_its_disconnect_hook_keeps_its_connect_hook() {
     publish(&[&both, &both.replace("greet", "hello")], &[]).unwrap();
     publish(&[&both, ""], &["save"]).unwrap();
     publish(&[greet, ""], &[]).unwrap();
+
+    assert_says(publish(&[save, &both], &[]), &["without the new onConnect", "--break-handlers greet"]);
+    publish(&[save, &both], &["greet"]).unwrap();
+    publish(&["", &both], &[]).unwrap();
+    publish(&[greet, &both], &[]).unwrap();
 }

@@ -98,3 +98,34 @@ fn a_packages_migration_that_is_imported_must_be_exported() {
     compile_files("export { it } from './node_modules/kit';", &files).unwrap();
     assert_says(compile_files("import { it } from './node_modules/kit';", &files), &["does not export it"]);
 }
+
+#[test]
+fn a_name_that_two_files_pass_on_is_refused_whoever_has_declared_it() {
+    let kit = "import { call } from 'zonedb'; \
+        export const shop = (on) => ({ buy: call(on, {}, () => {}), more: call(on, {}, () => {}) });";
+    let shop = |more| {
+        format!(
+            "{HEAD}import {{ shop }} from './node_modules/kit'; export const {{ buy, more: {more} }} = shop(hero);"
+        )
+    };
+    let package = "import { handler } from 'zonedb'; export const buy = handler({}, () => {});";
+    let (sells, rents) = (shop("sell"), shop("rent"));
+    let files = [
+        ("node_modules/kit.ts", kit),
+        ("a.ts", &sells),
+        ("b.ts", &rents),
+        ("node_modules/c.ts", package),
+        ("node_modules/d.ts", package),
+        ("both.ts", "export * from './a'; export * from './b';"),
+    ];
+    let clashes = [
+        "export * from './a'; export * from './b';",
+        "export * from './both';",
+        "export * from './node_modules/c'; export * from './node_modules/d';",
+    ];
+    for entry in clashes {
+        assert_says(compile_files(entry, &files), &["another file exports the same name"]);
+    }
+    compile_files(&format!("{} export {{ buy }} from './a';", clashes[0]), &files).unwrap();
+    compile_files("export * from './a'; export { rent } from './b';", &files).unwrap();
+}

@@ -52,7 +52,7 @@ impl Scene {
     fn publish(&mut self, source: &str, drops: &[&str]) {
         let drops = Vec::from_iter(drops.iter().map(|name| name.to_string()));
         let spent = self.game.schema.evolutions().flat_map(|it| it.migrations().cloned()).collect();
-        let consent = Consent { drops, spent };
+        let consent = Consent { drops, spent, vacant: Vec::new() };
         self.game =
             zonedb_script::compile_with(&Sources::single(source), Some(&self.game), &consent).unwrap();
         self.world.switch_to(self.world.game_version + 1, &self.game);

@@ -172,7 +172,7 @@ fn export(store: &dyn Store, args: &Args, closed_by: Option<u64>) -> Result<Vec<
 }
 
 /// A backup with one restore point, which has everything that was committed before this was called.
-async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
+pub(super) async fn copy_present(access: &Access) -> Result<Arc<dyn Store>> {
     let operator = crate::operate::reach(access).await?;
     let (map, began) = (Arc::unwrap_or_clone(operator.map().await?), Instant::now());
     let store: Arc<dyn Store> = Arc::new(MemoryStore::default());

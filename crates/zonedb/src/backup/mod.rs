@@ -9,6 +9,7 @@ pub mod restore;
 mod run;
 mod salvage;
 pub(crate) mod store;
+pub(crate) mod vacancy;
 mod verify;
 mod witness;
 

@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "for_load")]
     pause: bool,
     /// Handlers that may be removed or changed, although their messages and timers under way would then fail. An
-    /// onDisconnect must be named too if it goes, or moves to another table.
+    /// onDisconnect must be named too if it goes, or moves to another table, and so must an onConnect that joins one.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     break_handlers: Vec<String>,
     /// Tables, and columns as TABLE.COLUMN, that the game no longer declares. Their values are deleted. TABLE.onEvict
@@ -41,7 +41,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     spent: Vec<String>,
     /// Ticks and start hooks that are really new, and may run at once. A publish must name each one that could be a rename:
-    /// it removes another of the same kind, or a removed one had the same text.
+    /// it removes another of the same kind, or another has had the same text. So must a start hook if another is rewritten.
     #[arg(long, value_delimiter = ',', value_name = "NAME")]
     new_ticks: Vec<String>,
     /// The same for migrations, of which only those of one table are compared.
@@ -59,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     let sources = Sources::read(&args.game)?;
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
-    let consent = Consent { drops: args.drop, spent: args.spent };
+    let mut consent = Consent { drops: args.drop, spent: args.spent, vacant: Vec::new() };
     let waivers = Waivers::Named {
         handlers: args.break_handlers,
         ticks: args.new_ticks,
@@ -67,6 +67,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
+        consent.vacant = crate::backup::vacancy::vacant_tables(&args.access, &map, &consent.drops).await?;
         let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent).map_err(refusal)?;
         let phase =
             next_phase(&map, &game, args.for_load, args.pause).map_err(|why| refusal(why.to_string()))?;

@@ -40,7 +40,11 @@ impl Spent {
         let (schema, exported) = (&restored.game.schema, zonedb_script::functions_of(&restored.game));
         let history = schema.function_history();
         let code = |name: &str, kind| {
-            exported.iter().chain(&history.retired).find(|it| it.name == name && it.kind == kind)?.code
+            exported
+                .iter()
+                .chain(history.retired.iter().rev())
+                .find(|it| it.name == name && it.kind == kind)?
+                .code
         };
         let is_gone =
             |name: &str, kind| !Function { name: name.into(), kind, code: None }.is_among(&exported);

@@ -1,5 +1,6 @@
 //! "Undo a bad publish" of `docs/operating/restore.md`, step by step, for a version whose migration was the mistake.
 
+use super::files::{bare, call};
 use super::games::rows;
 use super::{Store, backed_up_past, now, stderr_of_failure, stdout};
 use crate::harness::{Cluster, Shape, eventually, take_turn};
@@ -29,6 +30,53 @@ async fn give(cluster: &Cluster, command: &[&str], text: &str) -> Output {
 
 async fn publish(cluster: &Cluster, source: &str) -> Output {
     give(cluster, &["publish", "index.ts"], source).await
+}
+
+/// Bug season-15. The bad version has added a table of owners and a room, and has used both.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_that_places_name_is_given_up_once_an_exported_world_has_no_row_there() {
+    let game = |more: &str, room: &str, owner: &str| {
+        format!(
+            "import {{ call, onEvict, room, t, table }} from 'zonedb';
+             export const player = table({{ id: t.key() }}); {more}
+             export const hero = table({{ id: t.key(), at: t.position(){room} }});
+             export const item = table({{ id: t.key(), at: t.owner(hero{owner}) }});
+             export const put = call(player, {{}}, (ctx) => {{ ctx.insert(item, {{ at: {{ owner: 1, table: hero }} }}); }});"
+        )
+    };
+    let good = game("", "", "").replace(", table: hero", "");
+    let added = "export const bank = table({ id: t.key() }), cave = room({ id: t.key() }).size(9, 9);
+        export const fill = call(player, {}, (ctx) => {
+          ctx.insert(bank, { id: 1 });
+          ctx.insert(cave, { id: 1 });
+          ctx.insert(hero, { id: 1, at: { x: 1, y: 1, in: 1 } });
+          ctx.insert(item, { id: 1, at: { owner: 1, table: bank } });
+        });
+        export const withdraw = call(player, {}, (ctx) => ctx.update(item, 1, { at: { owner: 1, table: hero } }));
+        export const leave = call(player, {}, (ctx) => ctx.update(hero, 1, { at: ctx.zone.centre }));";
+    let bad = game(added, ".orIn(cave)", ", bank");
+    let mut cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, &good).await);
+    let undo =
+        async |cluster: &Cluster| give(cluster, &["publish", "index.ts", "--drop", "bank,cave"], &good).await;
+    let stand_still = async |cluster: &Cluster| {
+        stdout(give(cluster, &["publish", "index.ts", "--pause"], &bad).await);
+        stdout(cluster.cli(&["export", "out"]).await);
+    };
+    for (step, refusal) in [("fill", "owned by a `bank`"), ("withdraw", "in a `cave`")] {
+        stdout(publish(&cluster, &bad).await);
+        call(&mut cluster, step).await;
+        stand_still(&cluster).await;
+        let said = stderr_of_failure(undo(&cluster).await);
+        assert!(said.contains(refusal), "{said}");
+    }
+    stdout(publish(&cluster, &bad).await);
+    call(&mut cluster, "leave").await;
+    assert!(stderr_of_failure(undo(&cluster).await).contains("--pause"));
+    stand_still(&cluster).await;
+    stdout(undo(&cluster).await);
+    call(&mut cluster, "put").await;
+    assert_eq!((rows(&cluster, "hero").await.len(), rows(&cluster, "item").await.len()), (1, 2));
 }
 
 /// The players' lines, by key.
