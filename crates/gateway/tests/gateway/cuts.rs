@@ -603,6 +603,23 @@ fn a_subscription_that_a_column_aims_into_a_stopped_zone_holds_up_no_later_one()
     assert!(world.token().frontier.contains(EAST));
 }
 
+/// Bug x-held-snapshot-spins. Holding the snapshot back takes a whole turn.
+#[test]
+fn a_snapshot_that_is_held_back_for_a_search_holds_up_no_frame_however_short_the_turns() {
+    let mut world = World::new(GAME, |config| config.slice = Duration::from_nanos(100));
+    let guild = key_at_home_in(EAST);
+    world.insert(WEST, world.row("player", 1, &[("at", at(256)), ("guild", Value::Int(guild as i64))]));
+    found(&mut world, guild);
+    world.subscribe("around", []);
+    world.pass(1);
+    (world.stopped, world.unsearchable) = (vec![EAST], vec![EAST]);
+    world.subscribe("hall", []);
+    world.pass(2);
+    shout(&mut world, 256, "meanwhile");
+    world.pass(1);
+    assert_eq!((world.heard(), stalls(&world)), (vec!["meanwhile".to_owned()], vec![&[EAST][..]]));
+}
+
 /// Bug x-snapshot-waits-for-the-sweep.
 #[test]
 fn a_snapshot_follows_its_mirrors_and_its_closing_without_waiting_for_the_sweep() {

@@ -82,7 +82,10 @@ impl Stream {
 
     /// Works on the next frame for about the request's budget. The stream moves only with `Outcome::Frame`.
     pub fn advance(&mut self, request: &Request, workbench: &mut Workbench) -> Outcome {
-        self.starting.release_snapshots(|zone| !request.mirrors.is_late(zone));
+        // A frame that has spent a turn on holding one back would otherwise do so in every turn, and never be made.
+        if self.underway.is_none() {
+            self.starting.release_snapshots(|zone| !request.mirrors.is_late(zone));
+        }
         let mut outcome = self.try_frame(request, workbench);
         if let Some(broken) = request.mirrors.work().take_broken().or(self.broken) {
             return Outcome::Broken(broken);
