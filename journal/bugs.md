@@ -628,7 +628,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 |---|---|---|
 | [flint-1](bugs/flint-1-rotation-resets-an-idle-client.md) | A rotation of the signing secret reset an idle client | fixed |
 | [tally-1](bugs/tally-1-node-asks-itself.md) | A node asked itself for the shared tables | fixed |
-| [logins-1](bugs/logins-1-quiet-token-is-queued.md) | A player who watches only quiet shards is queued like a newcomer | open |
+| [logins-1](bugs/logins-1-quiet-token-is-queued.md) | A player who watches only quiet shards is queued like a newcomer | fixed |
 | [logins-3](bugs/logins-3-call-waits-in-silence.md) | `zonedb call` waited in the queue of logins without a word | fixed |
 | [final-1](bugs/final-1-paused-gateway-refuses-a-new-role.md) | A gateway that has missed a publish refuses a role that the publish has allowed | fixed |
 | [wires-3](bugs/wires-3-package-that-probes-is-refused.md) | A package that probed for an optional one, or for Node, was refused | fixed |
@@ -827,16 +827,16 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-8](bugs/desk-8-default-export-cannot-be-paused.md) | A game with a default export cannot be paused | fixed |
 | [desk-9](bugs/desk-9-first-tick-after-release-0-4-loses-the-stop.md) | The first tick after the upgrade from release 0.4 loses the periods of the stop | open |
 | [history-1](bugs/history-1-kick-locks-out-new-sessions.md) | After a kick, a healthy zone turns a player's new sessions away for as long as kicks go on | fixed |
-| [k-queue-place](bugs/k-queue-place.md) | A client loses its place in the queue of logins if it reconnects | open |
+| [k-queue-place](bugs/k-queue-place.md) | A client loses its place in the queue of logins if it reconnects | partly fixed |
 | [panel-3](bugs/panel-3-expelled-member-stays-in-the-lair.md) | In Wolfmarch, a member who is expelled stays in the guild's lair | fixed |
 | [panel-4](bugs/panel-4-small-faults-of-the-pages.md) | The console and the example games have small faults of display | fixed |
 | [peak-2](bugs/peak-2-rolling-restart-piles-players-up.md) | The documented rolling restart piles players on a few gateways, and calls fail | fixed |
 | [reed-2](bugs/reed-2-query-fails-over-an-argument-never-given.md) | `useQuery` fails for good over an argument that the page never gave | fixed |
-| [reed-3](bugs/reed-3-returning-player-queues-twice.md) | A returning player waits its turn, and is redirected to the back of another queue | open |
-| [reed-4](bugs/reed-4-players-queue-twice-after-a-restore.md) | After a restore, every returning player goes through the queue of logins twice | open |
+| [reed-3](bugs/reed-3-returning-player-queues-twice.md) | A returning player waits its turn, and is redirected to the back of another queue | fixed |
+| [reed-4](bugs/reed-4-players-queue-twice-after-a-restore.md) | After a restore, every returning player goes through the queue of logins twice | fixed |
 | [reed-5](bugs/reed-5-retyped-parameter-fails-a-react-query.md) | A publish that retypes a parameter fails a React query whose arguments still fit | fixed |
 | [reed-6](bugs/reed-6-generate-overwrites-a-component.md) | `generate --out` overwrites a hand-written file that mentions the bindings' mark | fixed |
-| [reed-7](bugs/reed-7-old-token-skips-the-queue.md) | An old token skips the queue at a gateway that has mirrored nothing lately | open |
+| [reed-7](bugs/reed-7-old-token-skips-the-queue.md) | An old token skips the queue at a gateway that has mirrored nothing lately | fixed |
 | [reports-1](bugs/reports-1-image-cannot-reach-s3.md) | The container image could not back up to S3, or restore from it | fixed |
 | [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | fixed |
 | [season-10](bugs/season-10-deleted-player-outlives-keep.md) | A deleted player outlives `--keep` after a restart of all nodes | open |

@@ -53,8 +53,17 @@ On real processes, each run had eight cores of a busy machine, where gateways wa
 
 | `flood.toml` | The players' p99 from 3 s on, ms | Their calls that failed | Resets | The flood's commits a second |
 |---|--:|--:|--:|--:|
-| Before | 8,495 | 38% | 764 | 39,800 |
-| With the limit | 211 | 0.002% | 0 | 17,400 |
+| Before, in two runs | 8,495, 8,536 | 38%, 39% | 764, 940 | 39,800, 37,500 |
+| With the limit, in three | 211, 152, 221 | 0.002%, 0, 0 | 0 | 17,400, 18,700, 20,500 |
+
+`flash_crowd.toml` offers three times the calls that its gateways take, all from the crowd's own watchers. These are single runs. Its bystanders were within their bounds in the surge before too, so the limit adds little here: it made 1.4% of the refusals.
+
+| In the surge | The bystanders' p99, ms | Their logins' p99, ms | Their calls that failed | The crowd's p99, s | Its resets | Its commits a second |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 108 | 97 | 0 | 4.2 | 12 | 13,000 |
+| With the limit | 136 | 158 | 0 | 2.3 | 0 | 15,000 |
+
+At half that rate the limit never acted, since the two gateways were late at different times. The crowd then had 44 resets with it, and 78 without.
 
 ## What it costs
 

@@ -51,5 +51,5 @@ The draft also slowed the logins of an idle world from 14 to 20 s, since snapsho
 
 ## What is left
 
-- A place does not survive a reconnect, and a JWT that expires in the queue costs it too. A sealed ticket in the `Hello` would mend both.
-- A client whose zones have had no transaction for five minutes, or that has no subscription, counts as a newcomer when it reconnects.
+- A place [now survives most reconnects](bugs/k-queue-place.md), and a token [has its own date](bugs/logins-1-quiet-token-is-queued.md).
+- A client that has no subscription counts as a newcomer when it reconnects.

@@ -6,6 +6,8 @@ import { item, player } from "./tables.js";
 const FROM_EACH_MAX = 5;
 const FROM_ALL_MAX = 100;
 const STANDS_AT_LEAST_MS = 1000;
+/** Guests have the keys from here on. */
+const FIRST_GUEST = 2 ** 51 + 2 ** 50;
 
 export const me = (ctx: Context) => ctx.get(player, ctx.key) ?? ctx.reject("there is no such player");
 
@@ -31,6 +33,11 @@ export function makeRoom<T extends { from: Key; madeAt: number }>(
   let isTakingShare = false;
   if (among.length < FROM_EACH_MAX) {
     if (rows.length < FROM_ALL_MAX) return true;
+    // Anybody can make any number of guests, so theirs go first, and they push out no signed-in player's.
+    const ofGuests = rows.filter(({ from }) => from >= FIRST_GUEST);
+    const isGuest = ctx.caller >= FIRST_GUEST;
+    if (isGuest && !ofGuests.length) return false;
+    if (ofGuests.length) rows = ofGuests;
     // Whoever has the most gives way, so that those who fill the list cannot keep others out.
     const bySender = new Map<Key, T[]>();
     for (const row of rows) {
@@ -38,7 +45,7 @@ export function makeRoom<T extends { from: Key; madeAt: number }>(
       bySender.get(row.from)!.push(row);
     }
     const most = [...bySender.values()].reduce((a, b) => (b.length > a.length ? b : a));
-    isTakingShare = most.length > among.length + 1;
+    isTakingShare = most.length > among.length + 1 || (!isGuest && ofGuests.length > 0);
     if (isTakingShare) among = most;
     else if (!among.length) among = [...rows];
   }

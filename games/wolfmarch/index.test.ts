@@ -1,6 +1,8 @@
 // Run these with `zonedb test games/wolfmarch`.
 
+import type { Context } from "zonedb";
 import { assert, test, type World } from "zonedb/test";
+import { makeRoom } from "./common.js";
 import type { Game, Tables } from "./page/bindings.js";
 import { distance, type Point, STARTING_GOLD } from "./shared/rules.js";
 
@@ -340,6 +342,19 @@ test("a crowd can neither flood a player with offers nor keep another's out", MA
   const offers = world.rows<Tables["offer"]>("offer");
   assert.equal([offers.length, offers.filter(({ name }) => name === "Ada").length], [100, 2]);
   assert(counts.offer <= 130 * Math.ceil((world.now - start) / 1000), `Bob got ${counts.offer}`);
+});
+
+// Bug access-501. A test cannot connect as a guest, so this one plays the rule alone.
+test("no number of guests pushes out a signed-in player's offer, or keeps one out", MARCH, () => {
+  let offers: { from: number; madeAt: number }[] = [];
+  const propose = (caller: number, now: number) => {
+    const remove = (old: object) => void (offers = offers.filter((it) => it !== old));
+    if (makeRoom({ caller, now } as Context, offers, remove)) offers.push({ from: caller, madeAt: now });
+  };
+  propose(1, 0);
+  for (let guest = 0; guest < 300; guest++) propose(2 ** 51 + 2 ** 50 + guest, guest < 200 ? 2000 : 4000);
+  propose(2, 4000);
+  assert.equal([offers.length, offers.filter(({ from }) => from <= 2).length], [100, 2]);
 });
 
 // Bug access-501 is open for a hundred players. The last check is expected to fail.

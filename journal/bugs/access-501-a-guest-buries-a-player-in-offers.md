@@ -14,10 +14,12 @@ In 35 s one guest gave a player 28,000 offers or 39,000 invitations. The player'
 
 Both now send a message, whose handler makes the row. It keeps at most 5 from one player and 100 in all, and drops one to make room. Under the same attack the player has 5 rows, and each step takes 0.3 s.
 
+A guest's row now pushes out only another guest's, and a signed-in player's pushes out a guest's first. The game tells them apart by their keys.
+
 ## Test
 
-"one player cannot bury another in offers or invitations" in `games/wolfmarch/index.test.ts`. The last check of "known bug: a hundred players can push an honest offer out" is expected to fail.
+"one player cannot bury another in offers or invitations" in `games/wolfmarch/index.test.ts`. "no number of guests pushes out a signed-in player's offer, or keeps one out" plays the rule alone. The last check of "known bug: a hundred players can push an honest offer out" is expected to fail.
 
 ## Cost
 
-An offer takes one more transaction, and `invitation` has a new column. A hundred guests together can still push an honest offer out before it is read. It took twenty until [access-1822](access-1822-offers-that-replace-each-other.md), after which the known issues gave that number by a slip.
+An offer takes one more transaction, and `invitation` has a new column. A hundred guests together can still push out a guest's offer, and a hundred signed-in players anybody's, before it is read. It took twenty until [access-1822](access-1822-offers-that-replace-each-other.md), after which the known issues gave that number by a slip.

@@ -1,6 +1,6 @@
 # logins-1: A player who watches only quiet shards is queued like a newcomer
 
-**Status:** open
+**Status:** fixed
 
 ## How it showed
 
@@ -14,18 +14,17 @@ By reading, the opposite holds on a thread that has had no batch of any feed yet
 
 ## Fix
 
-There is none yet. A seal could carry the gateway's time, and be renewed once a minute even if its frontier has not moved. That changes the token's layout, and costs an idle client a frame a minute.
-
-The design, which has not been tried:
-
-1. `TokenState`, in `crates/views/src/stream/token.rs`, gains `sealed_at`, last and of a fixed width. It is the nodes' time, which every gateway knows before it takes a client. Logical timestamps would stand still in a quiet world.
-2. A seal is also due once it is a minute old, in `Stream::seal` and in a group's `sealing`. A parked stream must be woken for that, with a frame that has no section. Spread those by session.
-3. `may_skip_queue` compares `sealed_at` with the nodes' time. `Door::latest` and `note_feed` go, and with them the thread that takes any token for recent. A token of the earlier layout still resumes, but waits.
-4. L5, in the guarantees and in the checker, then says that a client never waits within four minutes of having been served. The simulator needs a seed with a zone that is quiet for longer than that.
+From cluster version 4 on, a seal ends with the nodes' time in seconds, and `Door::may_skip_queue` goes by that. A seal that has not changed for 30 s is renewed in an empty frame. Tokens without a date are judged as before.
 
 Two shorter ways are unsound, by reasoning. To accept a token whose positions are still the heads of its shards would let yesterday's token from a quiet zone skip the queue, and needs mirrors that the screening gateway may lack.
 The gateway's record of an admission has the right date, but only the edge holds it, so it is lost with the connection.
 
+The checker's L5 still demands only that a token with a recent transaction skips the queue, which the date implies. No seed of the simulator has a zone that is quiet for five minutes.
+
 ## Test
 
-`a_player_who_watches_a_quiet_zone_skips_the_queue`, in `crates/gateway/tests/gateway/door.rs`, is expected to fail.
+`a_player_who_watches_a_quiet_zone_skips_the_queue`, in `crates/gateway/tests/gateway/door.rs`, was expected to fail, and now passes at cluster version 4.
+
+## Cost
+
+A seal is 4 bytes longer, and a client whose shards are quiet gets a frame a minute.

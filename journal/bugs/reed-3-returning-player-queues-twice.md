@@ -1,6 +1,6 @@
 # reed-3: A returning player waits its turn, and is redirected to the back of another queue
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -11,10 +11,10 @@ An independent tester of the client libraries (a model) found it on real process
 
 By reading: `Logins::would_queue` takes any token for one that skips the queue. The gateway redirects the client by its token's zone before any frame, and so with the token that has just been judged too old.
 
-## A fix to try
+## Fix
 
-Count a token only if a frame of this connection has made it, or give each welcomed client a sealed ticket. That would also fix [reed-4](reed-4-players-queue-twice-after-a-restore.md).
+An edge does not redirect a client that has waited with a token, until a frame has given it another. It moves that client instead, as it does a newcomer.
 
 ## Test
 
-None yet. The finder's script needs a harness that is not in this repository.
+`a_player_who_has_waited_with_an_old_token_is_moved_and_not_redirected`, in the edge's `logins`. We saw it fail without the fix. The finder's script was not run again.

@@ -1,6 +1,6 @@
 # reed-4: After a restore, every returning player goes through the queue of logins twice
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -11,10 +11,10 @@ An independent tester of the client libraries (a model) found it on real process
 
 A library that is welcomed to another history closes its connection and dials again, as the protocol demands. Its token is of the old history, so it cannot skip the queue.
 
-## A fix to try
+## Fix
 
-Tell a waiting client the history before it queues, or put a ticket into the `Welcome`.
+A session now [keeps its place](k-queue-place.md) for half a minute after its turn. The client dials the same address with the same session, and so goes to the front.
 
 ## Test
 
-None yet. The finder's script needs a harness that is not in this repository.
+`a_client_that_comes_back_long_after_its_turn_goes_to_the_back`, in the edge's `logins`, has one that comes back in time too. No test restores a full world, and the finder's script was not run again.

@@ -1,6 +1,6 @@
 # reed-7: An old token skips the queue at a gateway that has mirrored nothing lately
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -11,10 +11,10 @@ An independent tester of the client libraries (a model) found it on real process
 
 `Door::may_skip_queue` measures a token's age from the latest stamp that a feed has brought, which is 0 until the first batch.
 
-## A fix to try
+## Fix
 
-Give that stamp a floor from the nodes' checkups.
+A token now has [the date of its seal](logins-1-quiet-token-is-queued.md), and every gateway knows the nodes' time before it takes a client. That takes cluster version 4.
 
 ## Test
 
-None yet. The finder's script needs a harness that is not in this repository.
+`an_old_token_waits_at_a_gateway_that_has_mirrored_nothing`, in the gateway's `door`. We saw it fail with the date ignored. The finder's script was not run again.

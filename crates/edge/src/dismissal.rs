@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::net::IpAddr;
+use std::time::Duration;
 use zonedb_format::registry::Fingerprint;
 use zonedb_model::Key;
 use zonedb_protocol::{Error, ErrorCode};
@@ -17,6 +18,8 @@ pub enum Dismissal {
     Other(Error),
     /// The client has no opening, and may not skip the queue of logins.
     MustWait(Places),
+    /// The same for a session that first had to wait this long ago. It takes cluster version 4.
+    MustWaitAgain(Places, Duration),
 }
 
 /// Whose place a client takes in the queue of logins, and how many that payer may hold in one thread's queue.
@@ -49,7 +52,9 @@ impl Dismissal {
                 "this gateway cannot reach the zone that says whose this key is",
             ),
             Self::Other(error) => error,
-            Self::MustWait(_) => Error::new(ErrorCode::Overloaded, "the world is full"),
+            Self::MustWait(_) | Self::MustWaitAgain(..) => {
+                Error::new(ErrorCode::Overloaded, "the world is full")
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a gateway is told when it starts.
 
-use crate::{HISTORY_BYTES_A_THREAD, HistoryBudget, IdentityRates};
+use crate::{FirstArrivals, HISTORY_BYTES_A_THREAD, HistoryBudget, IdentityRates};
 use std::time::Duration;
 use zonedb_model::GatewayId;
 
@@ -76,6 +76,8 @@ pub struct Config {
     pub guest_limits: Limits,
     /// What each identity has used of those limits' rates. Give every thread of a process a clone of the same one.
     pub rates: IdentityRates,
+    /// When sessions first had to wait in the queue of logins. Give every thread of a process a clone of the same one.
+    pub first_arrivals: FirstArrivals,
 }
 
 /// History's part of what a thread holds for its clients.
@@ -118,6 +120,7 @@ impl Config {
             limits: Limits::default(),
             guest_limits: Limits::for_guests(),
             rates: IdentityRates::default(),
+            first_arrivals: FirstArrivals::default(),
         }
     }
 

@@ -18,14 +18,15 @@ use crate::second_turns::SecondTurns;
 use std::sync::Arc;
 use zonedb_format::map::{GATEWAY_HOLD, Map};
 use zonedb_format::request::NodeClock;
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::schema::Schema;
 use zonedb_model::usage::Cost;
-use zonedb_model::{FastMap, Moment, NodeId, ShardId, Timestamp};
+use zonedb_model::{FastMap, Key, Moment, NodeId, ShardId, Timestamp};
 use zonedb_protocol::SectionBuffers;
 use zonedb_views::Want;
 use zonedb_views::mirror::Litter;
 use zonedb_views::stream::group::Groups;
-use zonedb_views::stream::{TokenKeys, Workbench};
+use zonedb_views::stream::{Sealer, TokenKeys, Workbench};
 
 /// What every part needs.
 pub struct Context {
@@ -107,6 +108,20 @@ impl Context {
     /// The time by the nodes' confirmed clocks.
     pub fn time(&self) -> Timestamp {
         self.cluster.time.at(self.now).expect("nobody is served before the time is known")
+    }
+
+    /// The date that new seals get. It is in seconds, and wraps.
+    #[inline]
+    pub fn date_of_seals(&self) -> Option<u32> {
+        let time =
+            self.cluster.time.at(self.now).filter(|_| self.map().cluster_version >= ClusterVersion::FOURTH);
+        time.map(|time| (time.0 / 1_000_000) as u32)
+    }
+
+    /// What makes and opens a caller's seals with these keys.
+    #[inline]
+    pub fn sealer<'a>(&self, keys: &'a TokenKeys, caller: Key) -> Sealer<'a> {
+        Sealer { keys, history: self.history(), caller, date: self.date_of_seals() }
     }
 
     /// A time that a node's clock will have reached by `moment`.

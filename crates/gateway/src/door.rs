@@ -15,13 +15,15 @@ use zonedb_format::feed::FeedEvent;
 use zonedb_model::planted::Bug;
 use zonedb_model::{EdgeId, Moment, Stamp};
 use zonedb_protocol::Hello;
-use zonedb_views::stream::Sealer;
+use zonedb_views::stream::OpenedToken;
 
 /// It is true in a JWT by which an operator acts as a player. Such a client never waits in the queue, nor does one with a role
 /// of this name.
 pub const OPERATOR_CLAIM: &str = "zonedb_operator";
-/// A token shows that its client has just been playing if its last transaction is no older than this.
+/// A token shows that its client has just been playing if it is no older than this.
 const RESUME_WITHIN: Duration = Duration::from_secs(300);
+/// A token's last transaction may be this much later than the date of its seal.
+const SEALS_LAG: Duration = Duration::from_secs(2);
 /// A round is late once it takes this many times the longest tick. A call then still reaches its watchers in 150 ms.
 const LATE_ROUND: f64 = 1.25;
 /// Rounds are judged by their mean over about this long, so a short stutter shuts nobody out.
@@ -53,7 +55,7 @@ pub struct Door {
     newcomers: Newcomers,
     /// One bit for each of the nodes' last answers, which is set if that node was full.
     full_nodes: u8,
-    /// The latest that any feed has brought. The age of a token is measured by it.
+    /// The latest that any feed has brought. The age of a token without a date is measured by it.
     latest: Stamp,
     /// A test has asked for no openings.
     pub is_shut: bool,
@@ -180,12 +182,19 @@ impl Door {
             std::iter::once(admitted.caller).chain(admitted.claimant.and_then(|it| it.second_key));
         callers.any(|caller| {
             let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
-            keys.find_map(|keys| {
-                Sealer { keys, history: cx.history(), caller }.open(&token.frontier, &token.seal)
-            })
-            .is_some_and(|token| {
-                Duration::from_micros(self.latest.0.saturating_sub(token.horizon().0)) <= RESUME_WITHIN
-            })
+            keys.find_map(|keys| cx.sealer(keys, caller).open(&token.frontier, &token.seal))
+                .is_some_and(|token| self.age_of(cx, &token) <= RESUME_WITHIN)
         })
+    }
+
+    /// The least time that can have passed since a token's client was last served.
+    fn age_of(&self, cx: &Context, token: &OpenedToken) -> Duration {
+        match cx.date_of_seals().zip(token.date) {
+            Some((now, sealed)) => {
+                let seconds = now.wrapping_sub(sealed).cast_signed().max(0).unsigned_abs();
+                Duration::from_secs(seconds.into()).saturating_sub(SEALS_LAG)
+            }
+            None => Duration::from_micros(self.latest.0.saturating_sub(token.horizon().0)),
+        }
     }
 }

@@ -309,7 +309,10 @@ impl Gateway {
     pub fn screen(&mut self, id: ConnectionId, admitted: &Admitted, hello: &Hello, places: Places) -> bool {
         let may_go_on = !self.is_ready() || self.door.may_skip_queue(&self.cx, admitted, hello);
         if !may_go_on {
-            self.close(id, Farewell::HandOver(Err(Dismissal::MustWait(places))));
+            let waited = self.cx.config.first_arrivals.note(self.cx.now, (places.payer, hello.session));
+            let waited = waited.filter(|_| self.cx.map().cluster_version >= ClusterVersion::FOURTH);
+            let why = waited.map_or(Dismissal::MustWait(places), |it| Dismissal::MustWaitAgain(places, it));
+            self.close(id, Farewell::HandOver(Err(why)));
         }
         may_go_on
     }

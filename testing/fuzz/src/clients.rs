@@ -125,7 +125,7 @@ fn sealed_query() -> (Subscription, Plan) {
 fn token_state(input: &[u8]) -> bool {
     let Ok(frontier) = codec::take::<Frontier>(&mut &*input) else { return false };
     let keys = TokenKeys::new(&[1; 16], &[1; 16]);
-    let sealer = Sealer { keys: &keys, history: HistoryId(1), caller: Key(1) };
+    let sealer = Sealer { keys: &keys, history: HistoryId(1), caller: Key(1), date: None };
     let (token, grid) = (
         sealer.open(&frontier, &sealer.forge(&frontier, input)),
         Grid { columns: 2, rows: 1, zone_mm: 100_000 },
@@ -168,7 +168,7 @@ fn use_message(message: &ClientMessage) {
         }
         ClientMessage::Hello(hello) => {
             let keys = TokenKeys::new(&[1; 16], &[1; 16]);
-            let sealer = Sealer { keys: &keys, history: HistoryId(1), caller: Key(1) };
+            let sealer = Sealer { keys: &keys, history: HistoryId(1), caller: Key(1), date: None };
             let opened = hello.token.as_ref().and_then(|token| sealer.open(&token.frontier, &token.seal));
             assert!(opened.is_none(), "a seal of other keys was opened");
         }

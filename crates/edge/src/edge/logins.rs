@@ -6,7 +6,8 @@
 //! Only a gateway can check a credential or a token. So a client with a ticket is still shown to one, which takes it if
 //! it is an operator or has just been playing, refuses it if it could not sign in, and otherwise sends it back to wait.
 //! It then names the *payer* of the place, who holds no more places than it could use. A client that has been welcomed
-//! never needs an opening, wherever it moves. Those without a token are shown only as the link has room to spare, so that
+//! never needs an opening, wherever it moves. One that connects again gets back its place, since that gateway remembers when
+//! it first came. Those without a token are shown only as the link has room to spare, so that
 //! they delay neither players nor resumes. See `journal/queue-of-logins.md`.
 
 use super::Edge;
@@ -31,8 +32,12 @@ const SAMPLED_ONE_IN: Slot = 16;
 /// The edge counts as saturated once frames have piled up in this many checks in a row.
 const SATURATED_CHECKS: u32 = 3;
 
-/// Counts the clients that have come when there was no opening.
-pub type Ticket = u64;
+/// A client that connects again keeps its place if that place's turn passed less than this long ago, or at most twice that.
+const TURN_KEPT_FOR: Duration = Duration::from_secs(30);
+
+/// About when a client came that found no opening, in microseconds. That may be before the edge started. No two are equal: a
+/// ticket is even, unless it is that of an earlier connection.
+pub type Ticket = i64;
 
 pub struct Logins {
     /// Each waiting client, when it is next to be told its place, and who pays for that.
@@ -42,6 +47,8 @@ pub struct Logins {
     /// The tickets of the clients that have yet to be screened.
     unscreened: FastSet<Ticket>,
     last_ticket: Ticket,
+    /// The tickets whose turns came at the last two looks, and when the later of those was.
+    turns: ([Ticket; 2], Moment),
     /// The openings that are left, or `None` while nothing limits them.
     openings: Option<f64>,
     /// How many more sockets the thread may have, if the driver has said.
@@ -83,6 +90,7 @@ impl Logins {
             held,
             unscreened,
             last_ticket,
+            turns: ([Ticket::MIN; 2], Moment(0)),
             openings,
             free_sockets,
             own: Throttle::new(least_clients),
@@ -99,11 +107,36 @@ impl Logins {
     /// That server may have a queue while this one has none. A newcomer takes that risk, but a player who is between two
     /// results must not.
     pub fn would_queue(&self, session: &Session) -> bool {
-        self.openings.is_some() && !session.has_token() || session.is_between_results()
+        self.openings.is_some() && !session.has_token()
+            || session.has_stale_token()
+            || session.is_between_results()
     }
 
     pub fn is_waiting(&self, ticket: Option<Ticket>) -> bool {
         ticket.is_some_and(|ticket| self.queue.contains_key(&ticket))
+    }
+
+    fn issue_ticket(&mut self, now: Moment) -> Ticket {
+        self.last_ticket = (self.last_ticket + 2).max(now.0.cast_signed() & !1);
+        self.last_ticket
+    }
+
+    /// The ticket of a client that has come again, and that first came so long ago.
+    fn earlier_ticket(&self, now: Moment, waited: Duration) -> Option<Ticket> {
+        let came = now.0.cast_signed().checked_sub(waited.as_micros().try_into().ok()?)? | 1;
+        (came..)
+            .step_by(2)
+            .find(|it| !self.queue.contains_key(it))
+            .filter(|it| self.turns.0.iter().any(|turn| it >= turn))
+    }
+
+    /// Notes how far the queue has got, so that nobody goes to the front long after its turn.
+    fn note_turn(&mut self, now: Moment) {
+        let ([_, last], looked_at) = self.turns;
+        if now - looked_at >= TURN_KEPT_FOR {
+            let next = self.queue.first_key_value().map_or(now.0.cast_signed(), |(ticket, _)| *ticket);
+            self.turns = ([last, next], now);
+        }
     }
 
     /// The most clients that may wait.
@@ -180,9 +213,8 @@ impl Edge {
             {
                 return self.refuse_for_full_queue(slot);
             }
-            self.logins.last_ticket += 1;
-            session.ticket = Some(self.logins.last_ticket);
-            self.logins.unscreened.insert(self.logins.last_ticket);
+            session.ticket = Some(self.logins.issue_ticket(self.now));
+            self.logins.unscreened.extend(session.ticket);
             let will_wait = !session.has_token();
             self.set_waiting(slot, will_wait);
         }
@@ -197,12 +229,19 @@ impl Edge {
         self.unanswered_bytes[usize::from(is_waiting)] += session.unanswered_bytes();
     }
 
-    /// Makes a client wait that has a ticket, and that a gateway has sent back.
-    pub(super) fn join_queue(&mut self, slot: Slot, Places { payer, most }: Places) {
-        let Some(ticket) = self.sessions.get(slot).and_then(|session| session.ticket) else {
-            return self.attach_anywhere(slot);
-        };
-        self.logins.leave(Some(ticket));
+    /// Makes a client wait that has a ticket, and that a gateway has sent back. Its session may have `waited` before.
+    pub(super) fn join_queue(
+        &mut self,
+        slot: Slot,
+        Places { payer, most }: Places,
+        waited: Option<Duration>,
+    ) {
+        let session = self.sessions.get(slot).expect("it has been handed over");
+        session.note_sent_back();
+        let Some(own) = session.ticket else { return self.attach_anywhere(slot) };
+        self.logins.leave(Some(own));
+        let earlier = waited.and_then(|waited| self.logins.earlier_ticket(self.now, waited));
+        let ticket = *session.ticket.insert(earlier.map_or(own, |earlier| earlier.min(own)));
         if self.logins.held.get(&payer).is_some_and(|held| *held >= most) {
             // Its other connections may be dead without our knowing, so the client is to try again.
             return self.refuse_login(
@@ -257,6 +296,7 @@ impl Edge {
             self.sessions.get(slot).expect("a closed client leaves the queue").ticket = None;
             self.attach_anywhere(slot);
         }
+        self.logins.note_turn(self.now);
         self.tell_places();
         let has_room = self.logins.own.rate() > 0.0;
         self.gateways.announce_waiting(Waiting { clients: self.logins.len() as u32, has_room });

@@ -39,7 +39,9 @@ impl Edge {
     fn pick_among(&mut self, slot: Slot, is_allowed: impl Fn(&Gateway) -> bool) -> Option<GatewayId> {
         let session = self.sessions.get(slot)?;
         let home = self.config.home.as_ref().map(|(id, _)| *id);
-        let preferred = session.standby.filter(|_| !self.config.redirects).or(home);
+        // One gateway screens all of a session's hellos, at whichever edge, so that it knows when the first came.
+        let will_wait = session.ticket.is_some() && !session.has_token();
+        let preferred = session.standby.filter(|_| !self.config.redirects).or(home).filter(|_| !will_wait);
         let was_declined = !session.declined_by.is_empty();
         let pick = |accepts_delay: bool| {
             self.gateways.pick(session.affinity(), preferred, |id, gateway| {
@@ -283,11 +285,8 @@ impl Edge {
                 }
                 None => self.attach_anywhere(slot),
             },
-            Err(Dismissal::MustWait(places)) => {
-                session.undo_move();
-                session.forget_declines();
-                self.join_queue(slot, places);
-            }
+            Err(Dismissal::MustWait(places)) => self.join_queue(slot, places, None),
+            Err(Dismissal::MustWaitAgain(places, waited)) => self.join_queue(slot, places, Some(waited)),
             Err(dismissal) => {
                 session.note_declined(from);
                 session.lacks_key |= dismissal == Dismissal::KeyUnconfirmed;

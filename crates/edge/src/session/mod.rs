@@ -116,6 +116,8 @@ pub struct Session {
     pub standby: Option<GatewayId>,
     /// Its place in the order of arrival, from when it comes without an opening until it gets one or is welcomed.
     pub ticket: Option<Ticket>,
+    /// A gateway has sent it back to the queue of logins.
+    has_queued: bool,
     /// The history for which the edge's driver packs a JSON client's arguments until the `Welcome`.
     packed_for: Option<HistoryId>,
     features: Features,
@@ -217,6 +219,7 @@ impl Session {
             admission: None,
             standby: None,
             ticket: None,
+            has_queued: false,
             client,
             packed_for: packed_for.filter(|_| client.always_needs_schema),
             has_jwt: crate::memory::is_jwt(&credential),
@@ -287,8 +290,14 @@ impl Session {
     }
 
     /// Its last gateway has sent it back to the queue without taking note of it, so that attachment was no move.
-    pub fn undo_move(&mut self) {
-        self.moves -= 1;
+    pub fn note_sent_back(&mut self) {
+        (self.moves, self.has_queued) = (self.moves - 1, true);
+        self.forget_declines();
+    }
+
+    /// Whether it still has only the token with which it has had to wait.
+    pub fn has_stale_token(&self) -> bool {
+        self.has_queued && self.has_token() && !self.stream.has_had_frame()
     }
 
     /// Fails if the client could not read this game's rows. JSON needs no feature for that, since it describes itself.

@@ -15,7 +15,7 @@ use zonedb_model::{Moment, Point, Position, RowId, ShardId, rare};
 use zonedb_protocol::{Error, ErrorCode, HEARTBEAT_EVERY, Reset, ServerMessage};
 use zonedb_views::Broken;
 use zonedb_views::stream::Stream;
-use zonedb_views::stream::{Closing, Outcome, Progress, Request, Sealer, Wait, renew_seal};
+use zonedb_views::stream::{Closing, Outcome, Progress, Request, Wait, renew_seal};
 use zonedb_views::work::{Step, Work};
 use zonedb_views::{Mirrors, Want};
 
@@ -424,7 +424,7 @@ impl Connection {
         Request {
             mirrors: feeds,
             limits: cx.config.limits_of(self.player.is_guest).of_views(),
-            sealer: Sealer { keys: &cx.token_keys, history: cx.history(), caller: self.player.key },
+            sealer: cx.sealer(&cx.token_keys, self.player.key),
             budget,
             longest_budget: budget.max(cx.config.slice),
             even_if_empty,
@@ -689,6 +689,7 @@ impl Connection {
             return Ok(());
         }
 
+        self.resealing.check(cx, &mut self.stream);
         self.clear_obstacles(cx, feeds);
         let stuck_at = |row| Some((row, services.router.stuck_at(now, row, STALLED_AFTER)?));
         self.stream.starting.stuck = self.stream.starting.open_searches().filter_map(stuck_at).collect();

@@ -10,6 +10,7 @@ mod parking;
 mod player;
 mod rechecks;
 pub mod rejoining;
+mod resealing;
 mod resting;
 mod starvation;
 mod steering;
@@ -90,6 +91,7 @@ pub struct Connection {
     leased_at: Moment,
     searches_under_way: usize,
     lateness: lateness::Lateness,
+    resealing: resealing::Resealing,
 }
 
 impl Connection {
@@ -156,6 +158,7 @@ impl Connection {
             standing,
             searches_under_way: 0,
             lateness: lateness::Lateness::new(cx.now, hello.redirected),
+            resealing: resealing::Resealing::new(cx.now, hello.session),
         }
     }
 

@@ -10,7 +10,7 @@ use zonedb_model::rare;
 use zonedb_model::schema::Schema;
 use zonedb_protocol::{Error, ErrorCode, ServerMessage, Subscription, SubscriptionId, Token};
 use zonedb_views::plan::Plan;
-use zonedb_views::stream::{Query, Resumed, Sealer};
+use zonedb_views::stream::{Query, Resumed};
 use zonedb_views::work::Step;
 
 /// A client that takes no frames cannot be told of the subscriptions that it ends. After this many, new ones fail.
@@ -104,7 +104,7 @@ impl Connection {
             .filter(|it| self.player.take_interrupted(cx, self.number, it))
             .map(|it| it.id)
             .collect::<Vec<_>>();
-        let sealer = |keys| Sealer { keys, history: cx.history(), caller: self.player.key };
+        let sealer = |keys| cx.sealer(keys, self.player.key);
         let mut keys = std::iter::once(&cx.token_keys).chain(&cx.other_token_keys);
         let opened = keys.find_map(|keys| sealer(keys).open(&frontier, &seal));
         // A made-up token's subscriptions count as new ones, before any is planned.

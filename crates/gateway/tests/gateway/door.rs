@@ -1,12 +1,13 @@
 //! When a gateway has room for newcomers, and who may skip the queue of logins.
 
-use crate::logs::{World, at};
+use crate::logs::{World, ZONES, at, token_after};
 use crate::resuming::{EAST, WEST, middle, shout, watching};
 use crate::rig::{EDGE, Rig};
 use std::time::Duration;
-use zonedb_edge::{Input, Payer, Places, Waiting};
+use zonedb_edge::{Dismissal, Input, Payer, Places, Waiting};
 use zonedb_format::request::Decline;
-use zonedb_gateway::{Admitted, ConnectionId, OPERATOR_CLAIM};
+use zonedb_format::versions::ClusterVersion;
+use zonedb_gateway::{Admitted, ConnectionId, Effect, OPERATOR_CLAIM};
 use zonedb_model::access::Claims;
 use zonedb_model::schema::Schema;
 use zonedb_model::{Cells, EdgeId, Key, SessionId};
@@ -132,12 +133,20 @@ fn the_directory_is_told_how_many_wait_at_the_edges_that_are_still_there() {
     assert_eq!(rig.reports.last().unwrap().logins_waiting, 75);
 }
 
-/// Bug logins-1. A token is dated by its last transaction, and a quiet zone makes none.
-#[test]
-#[should_panic(expected = "it has just been playing")]
-fn a_player_who_watches_a_quiet_zone_skips_the_queue() {
+/// Its client watches a quiet zone, and has a seal of the present cluster version.
+fn in_a_quiet_zone() -> World {
     let mut world = watching(WEST, None, &["around"]);
-    let token = world.token();
+    world.rig.cluster_version = ClusterVersion::FOURTH;
+    world.resume(world.token(), Default::default());
+    world.pass(1);
+    world
+}
+
+/// Bug logins-1. A token was dated by its last transaction, and a quiet zone makes none.
+#[test]
+fn a_player_who_watches_a_quiet_zone_skips_the_queue() {
+    let mut world = in_a_quiet_zone();
+    let (first, frames) = (world.token(), world.frames().count());
     world.rig.connect(2, None);
     let args = Cells::numbered([at(middle(EAST))]);
     let far = Subscription { id: SubscriptionId(1), query: "near".into(), args };
@@ -147,7 +156,48 @@ fn a_player_who_watches_a_quiet_zone_skips_the_queue() {
         world.pass_in_steps(10, Duration::from_millis(100));
         shout(&mut world, middle(EAST) + 100, "busy");
     }
-    assert_eq!(world.head(WEST).1, token.frontier.get(WEST).unwrap());
-    assert_eq!(world.rig.gateway.metrics().connections, 2);
+    let own = || world.frames().filter(|frame| frame.frontier.contains(WEST));
+    let token = token_after(own(), first.subscriptions.clone());
+    assert_eq!((&token.frontier, world.rig.gateway.metrics().connections), (&first.frontier, 2));
+    assert!((4..=6).contains(&(own().count() - frames)), "it costs a frame a minute");
     assert!(may_skip(&mut world, 1, Claims::default(), Some(token)), "it has just been playing");
+    assert!(!may_skip(&mut world, 1, Claims::default(), Some(first)));
+}
+
+/// Bug reed-7.
+#[test]
+fn an_old_token_waits_at_a_gateway_that_has_mirrored_nothing() {
+    let mut world = in_a_quiet_zone();
+    let (token, sealed) = (world.token(), world.rig.now);
+    for (seconds, is_recent) in [(295, true), (305, false)] {
+        world.rig = Rig::among(vec![None; ZONES], world.schema.clone(), |_| {});
+        (world.rig.cluster_version, world.rig.now) =
+            (ClusterVersion::FOURTH, sealed + Duration::from_secs(seconds));
+        world.rig.publish(world.schema.clone());
+        world.rig.pass(Duration::from_secs(1), |_| Err(Decline::Early));
+        assert_eq!(may_skip(&mut world, 1, Claims::default(), Some(token.clone())), is_recent);
+    }
+}
+
+/// Bug k-queue-place. An edge of release 0.5 could not read that answer.
+#[test]
+fn an_edge_is_told_how_long_ago_the_same_players_session_first_had_to_wait() {
+    for (version, is_told) in [(ClusterVersion::THIRD, false), (ClusterVersion::FOURTH, true)] {
+        let mut world = watching(WEST, None, &["around"]);
+        world.rig.cluster_version = version;
+        world.rig.publish(world.schema.clone());
+        let began = world.rig.now;
+        let waited = |world: &mut World, player| {
+            assert!(!may_skip(world, player, Claims::default(), None));
+            world.rig.gateway.effects().find_map(|effect| match effect {
+                Effect::HandOver { to: Err(Dismissal::MustWaitAgain(_, waited)), .. } => Some(waited),
+                _ => None,
+            })
+        };
+        assert_eq!(waited(&mut world, 2), None);
+        world.pass_in_steps(50, Duration::from_millis(100));
+        let told = [2, 3].map(|player| waited(&mut world, player));
+        let is_about_right = |it: Duration| it.abs_diff(world.rig.now - began) < Duration::from_secs(1);
+        assert_eq!(told.map(|it| it.map(is_about_right)), [is_told.then_some(true), None]);
+    }
 }

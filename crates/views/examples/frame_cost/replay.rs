@@ -162,7 +162,7 @@ impl Gateway {
         let request = Request {
             mirrors: &self.zones,
             limits: LIMITS,
-            sealer: Sealer { keys: &self.keys, history: HistoryId(1), caller },
+            sealer: Sealer { keys: &self.keys, history: HistoryId(1), caller, date: None },
             budget: Duration::from_micros(50),
             longest_budget: Duration::from_micros(250),
             even_if_empty: false,

@@ -64,7 +64,7 @@ pub use closing::Closing;
 pub use request::{Request, Wait};
 pub use sealer::{Sealer, TokenKeys};
 pub use starting::Starting;
-pub use token::{Resumed, renew_seal};
+pub use token::{OpenedToken, Resumed, SealWatch, renew_seal};
 pub use workbench::Workbench;
 
 use crate::plan::{Plan, Selection};

@@ -77,6 +77,8 @@ pub struct Sealer<'a> {
     pub keys: &'a TokenKeys,
     pub history: HistoryId,
     pub caller: Key,
+    /// The date for new seals, in seconds by the nodes' clocks. Release 0.5 cannot open a seal that has one.
+    pub date: Option<u32>,
 }
 
 impl<'a> Sealer<'a> {

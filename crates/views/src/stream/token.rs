@@ -67,7 +67,7 @@ impl Horizons {
 }
 
 /// The plaintext of a seal. Whatever a query can hide has a fixed width, so that the length reveals nothing either.
-/// [`ShardState::seal`] writes it.
+/// [`ShardState::seal`] writes it, and then any [`Sealer::date`].
 #[derive(Deserialize)]
 struct TokenState {
     /// That of the sealed frame. A token's has the same shards, and is nowhere earlier.
@@ -109,6 +109,7 @@ impl ShardState<'_> {
         state.extend_from_slice(&bytes[..*split]);
         codec::append(&self.entangled, &mut state);
         state.extend_from_slice(&bytes[*split..]);
+        sealer.date.into_iter().for_each(|date| state.extend(date.to_le_bytes()));
         sealer.seal(self.frontier, state)
     }
 }
@@ -203,6 +204,8 @@ pub struct OpenedToken<'a> {
     state: TokenState,
     frontier: Frontier,
     keys: &'a TokenKeys,
+    /// The [`Sealer::date`] with which it was sealed.
+    pub date: Option<u32>,
 }
 
 impl OpenedToken<'_> {
@@ -219,13 +222,16 @@ impl OpenedToken<'_> {
 
 impl<'a> Sealer<'a> {
     pub fn open(&self, frontier: &Frontier, seal: &[u8]) -> Option<OpenedToken<'a>> {
-        let state: TokenState = codec::decode(&self.decrypt(frontier, seal)?).ok()?;
+        let mut plaintext = &self.decrypt(frontier, seal)?[..];
+        let state: TokenState = codec::take(&mut plaintext).ok()?;
+        let date =
+            if plaintext.is_empty() { None } else { Some(u32::from_le_bytes(plaintext.try_into().ok()?)) };
         let follows = frontier.shards().eq(state.frontier.shards())
             && frontier
                 .iter()
                 .zip(state.frontier.iter())
                 .all(|((_, claimed), (_, sealed))| (sealed.0..sealed.0 + CLAIM_MAX).contains(&claimed.0));
-        follows.then(|| OpenedToken { state, frontier: frontier.clone(), keys: self.keys })
+        follows.then(|| OpenedToken { state, frontier: frontier.clone(), keys: self.keys, date })
     }
 }
 
@@ -334,6 +340,23 @@ pub fn renew_seal(stream: &mut Stream, keys: &TokenKeys) {
     stream.owes_frame |= stream.last_seal.sealed_with.is_some_and(|id| id != keys.id);
 }
 
+/// The id that a stream's seal had at the last look, if its client had results.
+#[derive(Default)]
+pub struct SealWatch(Option<u64>);
+
+impl SealWatch {
+    /// If the stream still has that seal, it will make a frame with a new one, even if nothing has changed.
+    pub fn renew_if_unchanged(&mut self, stream: &mut Stream) {
+        let LastSeal { id, sealed_with, .. } = stream.last_seal;
+        let present = (sealed_with.is_some() && !stream.frontier.is_empty()).then_some(id);
+        if std::mem::replace(&mut self.0, present) == present && present.is_some() {
+            rare!("gateway: a quiet stream's seal is renewed");
+            stream.last_seal.outdate();
+            stream.owes_frame = true;
+        }
+    }
+}
+
 impl Stream {
     /// The `seal` of a frame that ends where the stream now is: a frontier tag, or a whole seal.
     #[inline]
@@ -393,7 +416,7 @@ impl Stream {
     ) -> Resumed {
         queries.sort_by_key(|(subscription, _)| subscription.id);
         let is_authentic = token.is_some();
-        let taken = token.and_then(|OpenedToken { mut state, frontier, keys }| {
+        let taken = token.and_then(|OpenedToken { mut state, frontier, keys, .. }| {
             (self.frontier, self.last_seal.is_dated) = (frontier, state.is_dated);
             (self.last_seal.horizons, self.maybe_forgotten) =
                 (state.horizons.completed(), std::mem::take(&mut state.maybe_forgotten));

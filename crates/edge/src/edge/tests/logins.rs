@@ -25,19 +25,27 @@ struct World {
     waiting: Waiting,
     /// The next client comes with it.
     token: Option<Token>,
+    /// When each gateway first sent each session back.
+    came: BTreeMap<(usize, SessionId), Moment>,
 }
 
 impl World {
     fn new(gateways: usize) -> Self {
+        Self::at(gateways, None)
+    }
+
+    /// With a `home`, the edge is that gateway's own, and redirects.
+    fn at(gateways: usize, home: Option<u64>) -> Self {
         let (now, limits) = (Moment(0), Limits::default());
         let entry = |id| GatewayEntry { url: format!("ws://{id}"), edge_address: "gateway".into() };
-        let config = Config { id: EDGE, seeds: 1, home: None, redirects: false, limits };
+        let home = home.map(|id| (GatewayId(id), entry(id as usize)));
+        let config = Config { id: EDGE, seeds: 1, redirects: home.is_some(), home, limits };
         let mut links =
             Vec::from_iter((0..gateways).map(|id| EdgeLinks::new(GatewayId(id as u64), entry(id), limits)));
         links.iter_mut().for_each(|links| links.set_state(None, true));
-        let (welcomed, told, calls, waiting, token) = Default::default();
+        let (welcomed, told, calls, waiting, token, came) = Default::default();
         let mut world =
-            Self { now, edge: Edge::new(config, now), links, welcomed, told, calls, waiting, token };
+            Self { now, edge: Edge::new(config, now), links, welcomed, told, calls, waiting, token, came };
         world.run(SECOND / 5);
         world
     }
@@ -111,7 +119,12 @@ impl World {
                 {
                     let key = if hello.credential == SHARED { u64::MAX } else { hello.session.0 };
                     let places = Places { payer: Payer::Identity(zonedb_model::Key(key), None), most: 2 };
-                    links.hand_over(id, Err(Dismissal::MustWait(places)), 0, false)
+                    let why = match self.now - *self.came.entry((gateway, hello.session)).or_insert(self.now)
+                    {
+                        Duration::ZERO => Dismissal::MustWait(places),
+                        waited => Dismissal::MustWaitAgain(places, waited),
+                    };
+                    links.hand_over(id, Err(why), 0, false)
                 }
                 Input::Hello(id, _, _, hello) => {
                     assert_eq!(
@@ -167,6 +180,81 @@ fn newcomers_wait_while_there_is_no_room_and_then_come_in_order_at_the_granted_r
     world.run(SECOND);
     assert_eq!(world.sessions(), Vec::from_iter((0..102).filter(|id| *id != 3)));
     assert_eq!((world.waiting.clients, world.edge.metrics().logins_waiting), (0, 0));
+}
+
+/// Bug k-queue-place.
+#[test]
+fn a_client_that_connects_again_keeps_its_place_also_at_another_gateways_edge() {
+    let mut world = World::at(3, Some(0));
+    world.grant(&[Some(0); 3], 0);
+    (0..20).for_each(|id| world.crowd(id..id + 1));
+    world.run(2 * SECOND);
+    world.edge.on_disconnect(ConnectionId(3));
+    world.crowd(3..4);
+    world.run(SECOND);
+    assert_eq!(world.last_told(3), Some(&ServerMessage::Queued { place: 4 }));
+
+    // The next edge has only just started.
+    let mut other = World { came: world.came, ..World::at(3, Some(1)) };
+    other.grant(&[Some(0); 3], 0);
+    other.run(SECOND);
+    other.crowd(20..30);
+    (0..20).rev().for_each(|id| other.crowd(id..id + 1));
+    other.run(SECOND);
+    (1..=20).for_each(|place| {
+        assert_eq!(other.last_told(u64::from(place) - 1), Some(&ServerMessage::Queued { place }))
+    });
+}
+
+/// What is left of bug k-queue-place. The gateway has restarted.
+#[test]
+#[should_panic(expected = "it has lost its place")]
+fn a_place_outlasts_the_gateway_that_remembers_it() {
+    let mut world = World::full(1);
+    (0..2).for_each(|id| world.crowd(id..id + 1));
+    world.came.clear();
+    world.edge.on_disconnect(ConnectionId(0));
+    world.crowd(0..1);
+    world.run(SECOND);
+    assert_eq!(world.last_told(0), Some(&ServerMessage::Queued { place: 1 }), "it has lost its place");
+}
+
+#[test]
+fn a_client_that_comes_back_long_after_its_turn_goes_to_the_back() {
+    for (away, place) in [(25, 1), (65, 11)] {
+        let mut world = World::full(1);
+        world.crowd(0..1);
+        world.edge.on_disconnect(ConnectionId(0));
+        world.run(away * SECOND);
+        world.crowd(1..11);
+        world.crowd(0..1);
+        world.run(SECOND);
+        assert_eq!(world.last_told(0), Some(&ServerMessage::Queued { place }));
+    }
+}
+
+/// Bug reed-3. The other gateway would make it wait again for the same token.
+#[test]
+fn a_player_who_has_waited_with_an_old_token_is_moved_and_not_redirected() {
+    let mut world = World::at(2, Some(0));
+    world.grant(&[Some(0); 2], 0);
+    let subscription = zonedb_protocol::Subscription {
+        id: zonedb_protocol::SubscriptionId(1),
+        query: "view".into(),
+        args: Default::default(),
+    };
+    world.token = Some(Token {
+        subscriptions: vec![subscription],
+        frontier: Default::default(),
+        seal: vec![0; 32].into(),
+    });
+    world.crowd(1..2);
+    world.grant(&[None; 2], 0);
+    world.run(SECOND);
+    let (_, 0, id) = world.welcomed[0] else { panic!("its own gateway takes it") };
+    world.links[0].hand_over(id, Ok(GatewayId(1)), 0, false);
+    world.run(SECOND);
+    assert_eq!(Vec::from_iter(world.welcomed.iter().map(|it| it.1)), [0, 1]);
 }
 
 /// The bug sockets-15. These gateways welcome any hello that comes without a ticket.

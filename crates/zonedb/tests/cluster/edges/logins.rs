@@ -100,6 +100,39 @@ async fn ask_to_wait(cluster: &Cluster, credential: String) -> (Wire, Json) {
     (wire, told)
 }
 
+/// Bug k-queue-place.
+#[tokio::test]
+async fn a_client_that_connects_to_another_gateway_keeps_its_place() {
+    let mut cluster = Cluster::start(shape(2, 0)).await;
+    for gateway in &mut cluster.gateways {
+        gateway.switch_now("full on").await;
+    }
+    let ask = async |gateway: usize, player: u64| {
+        let mut wire = Wire::open(&cluster.entrances()[gateway], json::SUBPROTOCOL).await;
+        let credential = cluster.jwt(Key(player));
+        wire.send_json(
+            json!({ "type": "hello", "queue": true, "credential": credential, "session": player }),
+        )
+        .await;
+        let place = wire.find_json(|_| true).await["place"].as_u64();
+        place.map(|place| (wire, place))
+    };
+    // It takes a moment until each gateway's own edge reaches the other gateway, and knows that both are full.
+    let players = std::cell::Cell::new(0);
+    let keep_their_places = async || {
+        let (first, mut waiting) = (players.replace(players.get() + 6), Vec::new());
+        for (gateway, player) in [0, 0, 0, 0, 1, 1].into_iter().zip(first + 1..) {
+            waiting.push(ask(gateway, player).await?);
+        }
+        waiting.drain(..4);
+        for place in 1..=4 {
+            waiting.push(ask(1, first + place).await.filter(|it| it.1 == place)?);
+        }
+        Some(())
+    };
+    eventually("four players to go before two that came later", keep_their_places).await;
+}
+
 /// Bug logins-2.
 #[tokio::test]
 async fn those_who_could_not_get_in_hold_no_places_in_the_queue() {
