@@ -164,6 +164,9 @@ impl Consensus {
             ReplicaMessage::RecoveryResponse { nonce, recovery_response } => {
                 self.on_recovery_response(host, from, nonce, *recovery_response)
             }
+            ReplicaMessage::VoteRequest { term, trial: true, end, life } if !self.has_started() => {
+                self.keep_trial(host, VoteRequest { from, term, trial: true, end, life })
+            }
             _ if !self.has_started() => {}
             ReplicaMessage::Append { term, after, commit, records } => {
                 self.on_append(host, from, term, after, commit, records);

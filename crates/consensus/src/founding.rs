@@ -1,4 +1,4 @@
-//! What the map says of a group's voters, and of whether the group may still be founded.
+//! What the map says of whether a group may still be founded.
 
 use crate::host::View;
 use crate::log::Log;
@@ -38,20 +38,9 @@ fn is_new(log: &Log) -> bool {
     log.end().index == FOUNDED_AT && log.settled_members().index == 0
 }
 
-/// The voters of the last membership that the map knows to have committed. The map drops replicas only when it
-/// learns of such a commit, and all that it has added since have higher ids.
-pub fn mapped_voters(host: &impl View) -> Vec<GroupMember> {
-    let placement = host.placement();
-    let mut voters: Vec<GroupMember> =
-        placement.replicas.iter().chain(&placement.leaving).map(GroupMember::from).collect();
-    voters.sort_by_key(|group_member| group_member.replica);
-    voters.truncate(host.map().world.replicas.into());
-    voters
-}
-
 /// The first membership, if this replica is in it and the map still names them all.
 pub fn founders(host: &impl View, group: GroupId, me: ReplicaId) -> Option<Members> {
-    let (count, mut voters) = (u64::from(host.map().world.replicas), mapped_voters(host));
+    let (count, mut voters) = (u64::from(host.map().world.replicas), host.placement().committed_voters());
     // The shared shard is placed afresh, with new ids, if it loses a founder.
     voters.retain(|group_member| group_member.replica.0 <= count || is_shared_shard(host, group));
     let is_founder = voters.iter().any(|group_member| group_member.replica == me);

@@ -176,16 +176,16 @@ impl Hearing {
     /// Whether every majority that has the listener also has another voter that has answered. That voter has promised to
     /// ignore the listener's earlier processes, and has said what it knows of the listener's disk.
     ///
-    /// During a move or a founding, every voter that counts must answer, and so must the nominee.
+    /// At a founding, every voter that counts must answer. So must they and the nominee during a move in a group of up to three,
+    /// which could spare hardly any. In a larger group, whatever follows a membership needs a majority of one of its sides.
     pub fn has_heard_its_voters(&self, outlook: &Outlook) -> bool {
         let is_excused = |it| self.is_excused(outlook, it);
         self.memberships().map(|it| outlook.electorate(it)).all(|members| {
-            let is_steady = members.nominee.is_none()
-                && members.swap.is_none()
-                && outlook.may_be_last(&members)
-                && outlook.disk != OwnDisk::New;
+            let is_steady =
+                members.nominee.is_none() && members.swap.is_none() && outlook.may_be_last(&members);
             // An operator's word replaces the count of witnesses, so it must not also excuse a voter that it has not named.
-            let may_skip_a_voter = is_steady
+            let may_skip_a_voter = (is_steady || members.seats() > 3)
+                && outlook.disk != OwnDisk::New
                 && (outlook.disk != OwnDisk::VouchedFor || !self.lacks_witnesses(outlook, &members));
             members.counted().chain(members.nominee).all(is_excused)
                 || may_skip_a_voter && !members.could_go_on_with(|it| it == outlook.me || !is_excused(it))
@@ -246,14 +246,22 @@ impl Hearing {
         } else if !outlook.may_be_last(oldest) {
             // The map knows of a later commit than any witness does, since a power cut can erase the news of one. A
             // majority of the mapped voters has that membership on disk, so one of them must name it as a proposal.
+            let mapped = Members { voters: mapped.into(), ..Members::default() };
+            let has_enough_witnesses = || {
+                self.has_heard_its_voters(outlook)
+                    && !self.lacks_witnesses(outlook, &mapped)
+                    && !mapped.could_go_on_with(|it| it == me || !excused(it))
+            };
             self.memberships().any(|it| outlook.may_be_last(it))
-                && self.voters().chain(mapped.iter().copied()).all(excused)
+                && (self.voters().chain(mapped.counted()).all(excused)
+                    || mapped.seats() > 3 && has_enough_witnesses())
         } else if is_voter {
             self.has_heard_its_voters(outlook)
         } else {
             // Had anyone been free to promote it, one of any majority would know. But a witness on its own machine
-            // may have forgotten when it did.
-            let may_have_forgotten = |it| is_beside(it) || disk == OwnDisk::Unproven && self.is_doubted(it);
+            // may have forgotten when it did, unless it has caught up since.
+            let may_have_forgotten =
+                |it| is_beside(it) && !self.is_sound(it) || disk == OwnDisk::Unproven && self.is_doubted(it);
             let is_reliable = |it: GroupMember| excused(it) && !may_have_forgotten(it);
             self.voters().all(excused)
                 || self.memberships().all(|it| it.with_demoted(None).has_majority(is_reliable))

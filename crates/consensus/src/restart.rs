@@ -36,9 +36,10 @@
 
 use crate::Log;
 use crate::consensus::{Consensus, RETRY_AFTER};
-use crate::founding::{FOUNDED_AT, Founding, founders, mapped_voters, may_be_new};
+use crate::founding::{FOUNDED_AT, Founding, founders, may_be_new};
 use crate::hearing::{Hearing, Outlook, OwnDisk, acknowledges_with_vector};
 use crate::host::{Host, Output, View};
+use crate::role::{Election, Role};
 use crate::stepping::install_members;
 use raft::StateRole;
 use raft::eraftpb::Entry;
@@ -417,7 +418,7 @@ impl Consensus {
         // A peer in another group may be the only one to know that this disk has gone back.
         let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
         let Some(mut inquiry) = self.standing.inquiry.take() else { return };
-        inquiry.follow_map(me, mapped_voters(host));
+        inquiry.follow_map(me, host.placement().committed_voters());
         inquiry.hear(me, inquiry.nonce, own);
         let (is_enough, has_a_doubt, rests_on_a_word) = self.judge(host, &inquiry, |hearing, outlook| {
             let has_a_doubt = outlook.disk == OwnDisk::Doubted || hearing.has_heard_a_doubted_voter();
@@ -466,6 +467,9 @@ impl Consensus {
         self.absorb(host);
         (self.standing.floor, self.standing.concluded) = (Some(sum.end), host.now());
         self.review_doubt(host);
+        if let Role::Electing(Election { early_trial: Some((came, _)), .. }) = &mut self.role {
+            *came = host.now();
+        }
         host.emit(Output::Rouse);
     }
 
@@ -489,7 +493,8 @@ impl Consensus {
         });
         let may_be_last =
             |it: &Vec<GroupMember>| !it.iter().any(|group_member| host.is_retired(group_member.replica));
-        let electorates = std::iter::once(mapped_voters(host)).chain(sides.filter(may_be_last));
+        let electorates =
+            std::iter::once(host.placement().committed_voters()).chain(sides.filter(may_be_last));
         let doubted = electorates.filter_map(|voters| self.doubted_majority(host, &voters)).reduce(join);
         doubted.or_else(|| wait_beside_demoted_voter(self.log(), host))
     }

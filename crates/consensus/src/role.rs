@@ -21,7 +21,7 @@ pub struct Election {
     pub campaign_at: Option<Moment>,
     /// The terms that it has seen begin since it last had a leader.
     pub failures: u32,
-    /// What it had kept as a follower.
+    /// What it had kept as a follower, or has kept while it was starting.
     pub early_trial: Option<(Moment, VoteRequest)>,
 }
 

@@ -23,7 +23,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const NODES_MAX: usize = 5;
 const ONE_CLOCK: &str = "once the new clock runs, every majority has heard of it";
 const ABOVE_ALL: &str = "the new clock starts above every commit of the old";
-const HEALS: &str = "the new clock starts beside a silent node";
+const HEALS: &str = "a majority of the committed voters is enough beside a silent minority";
+const STARTS: &str = "the new clock starts beside a silent node";
 
 #[derive(Clone, Copy, Debug)]
 struct Bounds {
@@ -45,6 +46,8 @@ enum Plan {
     Demotion,
     /// One more node replaces node 0.
     Move,
+    /// Two more replace nodes 0 and 1, which the map has wanted from the start.
+    TwoMoves,
 }
 
 /// A weaker rule, to show that the model can tell.
@@ -65,6 +68,12 @@ enum Flaw {
     CountsDoubted,
     /// It is enough that the silent nodes are no majority.
     HalfIsEnough,
+    /// A majority of the wanted replicas must be undoubted too. This was the rule of release 0.5.
+    CountsWantedAsVoters,
+    /// Only the committed voters must answer, and no newcomer.
+    IgnoresNewcomers,
+    /// The newcomers must answer only as far as the end of all moves needs them.
+    IgnoresStagesOfMoves,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -87,6 +96,8 @@ struct State {
     /// For each node whose answer counts, its log and whether it was doubted.
     answers: [Option<(usize, bool)>; NODES_MAX],
     committed: usize,
+    /// The map knows that the moves have ended, and has dropped the replicas that have left.
+    is_mapped: bool,
     /// The last entry that was committed by a majority which had not heard of the timeline.
     committed_by_old_clock: usize,
     /// Set when the new clock starts.
@@ -108,6 +119,7 @@ enum Step {
     Answer(usize),
     BeginSecondRound,
     StartClock,
+    TellTheMap,
     /// The nodes in this bit set commit the plan's next entry.
     Commit {
         writer: usize,
@@ -141,6 +153,7 @@ impl Shard {
         let first =
             Members { index: 1, voters: (0..bounds.voters).map(member).collect(), ..Members::default() };
         let (old, new) = (member(0), member(bounds.voters));
+        let second = Swap { old: member(1), new: member(bounds.voters + 1) };
         let changes: &[&dyn Fn(&Members) -> Members] = match bounds.plan {
             Plan::Call => &[&Members::clone],
             Plan::Demotion => &[&|it| it.with_demoted(Some(old)), &|it| it.with_nominee(Some(old)), &|it| {
@@ -150,6 +163,14 @@ impl Shard {
                 &|it| it.with_learner(new).with_nominee(Some(new)),
                 &|it| it.with_swap(Swap { old, new }),
                 &|it| it.without(old),
+            ],
+            Plan::TwoMoves => &[
+                &|it| it.with_learner(new).with_learner(second.new).with_nominee(Some(new)),
+                &|it| it.with_swap(Swap { old, new }),
+                &|it| it.without(old),
+                &|it| it.with_nominee(Some(second.new)),
+                &|it| it.with_swap(second),
+                &|it| it.without(second.old),
             ],
         };
         let mut memberships = vec![Members::default(), first];
@@ -163,7 +184,7 @@ impl Shard {
         let placement = Placement {
             replicas: wanted.iter().map(pair).collect(),
             leaving: memberships[1].voters.iter().filter(|it| !wanted.contains(it)).map(pair).collect(),
-            newest: new.replica,
+            newest: second.new.replica,
             writer: NodeId(1),
         };
         Self { bounds, memberships, placement }
@@ -182,11 +203,7 @@ impl Shard {
             group: GroupId(0),
             stamp: Stamp(log as u64),
             is_doubted: is_doubted && !self.has(Flaw::CountsDoubted),
-            settled: if self.has(Flaw::GoesByTheMap) {
-                Members::default()
-            } else {
-                self.memberships[log].clone()
-            },
+            settled: self.memberships[log].clone(),
             proposed: Vec::new(),
         })
     }
@@ -204,13 +221,54 @@ impl Shard {
         state.answers[who] = counts.then_some((node.log, node.is_doubted));
     }
 
+    fn placement(&self, state: &State) -> Placement {
+        let leaving = if state.is_mapped { Vec::new() } else { self.placement.leaving.clone() };
+        Placement { leaving, ..self.placement.clone() }
+    }
+
+    /// For each node on the map, its log and whether it was doubted, if it has answered.
+    fn answers(&self, state: &State) -> Vec<Option<(usize, bool)>> {
+        self.placement(state).nodes().map(|node| state.answers[node.0 as usize]).collect()
+    }
+
+    fn is_enough(&self, state: &State) -> bool {
+        let placement = self.placement(state);
+        let entries = Vec::from_iter(self.everyone().map(|who| self.answer_of(state, who)));
+        let entry_of = |node: NodeId| entries[node.0 as usize].as_ref();
+        let has_answered = |node| entry_of(node).is_some();
+        let is_undoubted = |node| entry_of(node).is_some_and(|it| !it.is_doubted);
+        let are_most_wanted = |counts: &dyn Fn(NodeId) -> bool| {
+            2 * placement.replicas.iter().filter(|it| counts(it.1)).count() > placement.replicas.len()
+        };
+        let silent = placement.nodes().filter(|node| !has_answered(*node)).count();
+        let by_committed_voters = || outvotes_the_silent(&placement, |_| true, entry_of);
+        silent == 0
+            || match self.bounds.flaw {
+                Some(Flaw::HalfIsEnough) => 2 * silent <= placement.nodes().count(),
+                Some(Flaw::IgnoresNewcomers) => by_committed_voters(),
+                Some(Flaw::IgnoresStagesOfMoves) => by_committed_voters() && are_most_wanted(&has_answered),
+                Some(Flaw::GoesByTheMap) => are_most_wanted(&is_undoubted),
+                Some(Flaw::CountsWantedAsVoters) => by_committed_voters() && are_most_wanted(&is_undoubted),
+                _ => outvotes_the_silent(&placement, has_answered, entry_of),
+            }
+    }
+
+    /// Whether no disk has been lost, a minority is silent, and the rest could commit under the last membership that they know,
+    /// and under the one that the map knows.
+    fn may_heal(&self, state: &State) -> bool {
+        let answers = self.answers(state);
+        let newest = answers.iter().flatten().map(|(log, _)| *log).max().unwrap_or(0);
+        let is_undoubted = |it: GroupMember| matches!(state.answers[it.node.0 as usize], Some((_, false)));
+        state.spent[1..] == [0, 0]
+            && 2 * answers.iter().filter(|it| it.is_none()).count() < self.bounds.voters
+            && self.memberships[newest].has_majority(is_undoubted)
+            && (!state.is_mapped || self.memberships[state.committed].has_majority(is_undoubted))
+    }
+
     fn start_clock(&self, state: &mut State) -> Option<()> {
-        let answers = Vec::from_iter(self.everyone().map(|who| self.answer_of(state, who)));
+        let (answers, is_enough) = (self.answers(state), self.is_enough(state));
         let silent = answers.iter().filter(|it| it.is_none()).count();
-        let is_enough = silent == 0
-            || outvotes_the_silent(&self.placement, |node| answers[node.0 as usize].as_ref())
-            || self.has(Flaw::HalfIsEnough) && 2 * silent <= answers.len();
-        let highest = answers.iter().flatten().map(|it| it.stamp.0 as usize).max().unwrap_or(0);
+        let highest = answers.iter().flatten().map(|(log, _)| *log).max().unwrap_or(0);
         // No rule can know of a commit that only a silent node and an unnoticed old disk had, or only lost disks.
         let misses_a_commit = highest < state.committed_by_old_clock && silent > 0 && state.spent[2] == 0;
         state.start = Some(Start { is_beside_silence: silent > 0, misses_a_commit });
@@ -330,6 +388,9 @@ impl Model for Shard {
             let witnesses = self.everyone().filter(|_| node.hearing.is_some());
             steps.extend(witnesses.map(|witness| Step::HearWitness { who, witness }));
         }
+        let have_moves_ended =
+            state.committed + 1 == self.memberships.len() && !self.placement.leaving.is_empty();
+        steps.extend((have_moves_ended && !state.is_mapped).then_some(Step::TellTheMap));
         steps.extend((!state.is_second_round).then_some(Step::BeginSecondRound));
         steps.extend((state.is_second_round && state.start.is_none()).then_some(Step::StartClock));
     }
@@ -341,6 +402,7 @@ impl Model for Shard {
             Step::Sync(who) => state.nodes[who].has_stored_timeline = true,
             Step::Answer(who) => self.answer(&mut state, who),
             Step::BeginSecondRound => state.is_second_round = true,
+            Step::TellTheMap => state.is_mapped = true,
             Step::StartClock => self.start_clock(&mut state)?,
             Step::Commit { writer, set } => self.commit(&mut state, writer, set)?,
             Step::Restart(who) => self.restart(&mut state, who, 0, last.nodes[who].clone()),
@@ -357,7 +419,12 @@ impl Model for Shard {
                 state.start.is_none() || !shard.can_commit_by_old_clock(state)
             }),
             Property::always(ABOVE_ALL, |_, state: &State| state.start.is_none_or(|it| !it.misses_a_commit)),
-            Property::sometimes(HEALS, |_, state: &State| state.start.is_some_and(|it| it.is_beside_silence)),
+            Property::always(HEALS, |shard: &Self, state: &State| {
+                !shard.may_heal(state) || shard.is_enough(state)
+            }),
+            Property::sometimes(STARTS, |_, state: &State| {
+                state.start.is_some_and(|it| it.is_beside_silence)
+            }),
         ]
     }
 }
@@ -380,6 +447,7 @@ const WIDE: &[Bounds] = &[
     Bounds { rollbacks: 1, ..MOVE },
     Bounds { wipes: 1, ..MOVE },
     Bounds { voters: 5, ..ROLLBACK },
+    Bounds { plan: Plan::TwoMoves, ..MOVE },
 ];
 
 fn check(bounds: Bounds, until: HasDiscoveries) -> impl Checker<Shard> {
@@ -424,6 +492,40 @@ fn it_finds_answers_that_could_not_commit() {
     finds(Flaw::HalfIsEnough, FOUR, ONE_CLOCK);
 }
 
+/// Bugs quorum-5 and quorum-6.
+#[test]
+fn it_finds_a_wait_for_an_empty_newcomer() {
+    finds(Flaw::CountsWantedAsVoters, MOVE, HEALS);
+}
+
+/// Whether the new clock starts at the end of these steps, and the old one can commit all the same.
+fn has_two_clocks(bounds: Bounds, steps: &[Step]) -> Option<bool> {
+    let shard = Shard::new(bounds);
+    let end =
+        steps.iter().try_fold(shard.init_states().remove(0), |state, step| shard.next_state(&state, *step));
+    end.map(|state| shard.can_commit_by_old_clock(&state))
+}
+
+/// Node 3 replaces node 0, which knows nothing of that. The only other that answers for the old voters has gone back.
+#[test]
+fn it_finds_a_move_that_an_old_disk_hides() {
+    use Step::*;
+    let commits = [Commit { writer: 1, set: 0b1110 }; 3];
+    let cases = [
+        (Plan::Move, &[0, 2][..], Flaw::IgnoresNewcomers),
+        (Plan::TwoMoves, &[0, 2, 4], Flaw::IgnoresStagesOfMoves),
+    ];
+    for (plan, answering, flaw) in cases {
+        let mut steps = [&commits[..], &[RollBack { who: 2, log: 1 }]].concat();
+        steps.extend(answering.iter().flat_map(|&who| [HearCaller(who), Sync(who), Answer(who)]));
+        steps.push(BeginSecondRound);
+        steps.extend(answering.iter().copied().map(Answer).chain([StartClock]));
+        for flaw in [None, Some(flaw)] {
+            assert_eq!(has_two_clocks(Bounds { plan, flaw, ..ROLLBACK }, &steps), flaw.map(|_| true));
+        }
+    }
+}
+
 /// The search takes minutes to reach this history.
 #[test]
 fn it_finds_an_answer_that_counts_only_under_a_later_membership() {
@@ -432,12 +534,9 @@ fn it_finds_an_answer_that_counts_only_under_a_later_membership() {
     let wipe = [Wipe(2), HearWitness { who: 2, witness: 1 }, HearWitness { who: 2, witness: 0 }];
     let commits = [(1, 0b0110), (1, 0b0111), (0, 0b1011)].map(|(writer, set)| Commit { writer, set });
     let steps =
-        [&answers[..], &[BeginSecondRound, Answer(2)], &wipe, &commits, &[Answer(3), StartClock]].concat();
+        [&answers[..], &[BeginSecondRound, Answer(2)], &wipe, &commits, &[Answer(3), TellTheMap, StartClock]]
+            .concat();
     for flaw in [None, Some(Flaw::AnyMembers)] {
-        let shard = Shard::new(Bounds { wipes: 1, flaw, ..MOVE });
-        let end = steps
-            .iter()
-            .try_fold(shard.init_states().remove(0), |state, step| shard.next_state(&state, *step));
-        assert_eq!(end.map(|state| shard.can_commit_by_old_clock(&state)), flaw.map(|_| true));
+        assert_eq!(has_two_clocks(Bounds { wipes: 1, flaw, ..MOVE }, &steps), flaw.map(|_| true));
     }
 }

@@ -107,10 +107,14 @@ impl Members {
         self.learners.is_empty() && self.swap.is_none()
     }
 
+    /// How many voters it has, if the two of a swap count as one.
+    pub fn seats(&self) -> usize {
+        self.voters.len().saturating_sub(self.swap.is_some().into())
+    }
+
     /// Whether the voters but one have a majority of the same size as all of them. That takes an odd number, and not just one.
     pub fn can_demote(&self) -> bool {
-        let seats = self.voters.len().saturating_sub(self.swap.is_some().into());
-        seats > 1 && seats % 2 == 1
+        self.seats() > 1 && self.seats() % 2 == 1
     }
 
     /// The voters that are not demoted.

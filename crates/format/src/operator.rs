@@ -407,7 +407,10 @@ impl Stall {
             }
             StallCause::ChangingWriter => "its writer keeps changing",
             StallCause::FollowersDisks => "its followers' disks are nearly full or have hung, or those replicas have yet to start or catch up",
-            StallCause::UnknownTime => "its writer's clock is not confirmed, and no follower can take over",
+            StallCause::UnknownTime => {
+                "its writer's clock is not confirmed, and no follower can take over. If most clocks have stepped, or the machines \
+                 were off for over a day, check the clocks and then run `zonedb accept-time`"
+            }
             StallCause::Timers => "its timers are overdue",
             StallCause::Unanswered => "calls arrive at its writer and none is answered",
         })

@@ -20,9 +20,12 @@
 
 use crate::api::Effect;
 use crate::stamp_clock::StampClock;
+use crate::writes::HUNG;
 use std::time::Duration;
 use zonedb_format::fencing::Incarnation;
-use zonedb_format::replication::{ClockSignal, Header, Health, Item, Reading, Verdict, Versions};
+use zonedb_format::replication::{
+    ClockSignal, DiskVersion, Header, Health, Item, Reading, Verdict, Versions,
+};
 use zonedb_format::{Message, Peer};
 use zonedb_health::{Delays, Norm};
 use zonedb_model::{FastMap, HistoryId, Moment, NodeId, Stamp, codec, rare};
@@ -74,6 +77,10 @@ struct Link {
     keeps_time_until: Moment,
     health: Health,
     is_blocked: bool,
+    /// The version of a disk rises whenever that has stored it, unless the disk is full.
+    disk_version: DiskVersion,
+    /// Its disk has stored a version while it was blocked, and so counts as merely slow until then.
+    stores_until: Moment,
     unfit_at: Moment,
     incarnation: Incarnation,
     /// The answer to those in its last header.
@@ -193,6 +200,10 @@ impl Peers {
         let verdict = header.time.verdict;
         self.changed |= std::mem::replace(&mut link.time_verdict, verdict) != verdict;
         (link.health, link.versions) = (header.health, answer);
+        if link.is_blocked && header.versions.own > link.disk_version {
+            self.changed |= std::mem::replace(&mut link.stores_until, now + HUNG) <= now;
+        }
+        link.disk_version = link.disk_version.max(header.versions.own);
         self.changed |= std::mem::replace(&mut link.is_blocked, header.is_blocked) != header.is_blocked;
         if header.health != Health::Well || verdict != Verdict::Confirmed {
             link.unfit_at = now;
@@ -291,6 +302,11 @@ impl Peers {
     /// Whether `node` has said that its disk takes no new entries.
     pub fn is_blocked(&self, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_blocked)
+    }
+
+    /// Whether the disk of `node` is blocked, and has not shown that it is just slow.
+    pub fn has_disk_halted(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_blocked && self.waking >= link.stores_until)
     }
 
     /// Whether `node` takes no more part, but is still there to answer questions. That lasts while its disk has failed.

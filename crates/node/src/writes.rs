@@ -12,7 +12,7 @@ const SLOW: Duration = Duration::from_millis(400);
 /// And is thought so for this long afterwards.
 const SLOW_FOR: Duration = Duration::from_secs(3);
 /// A disk that takes this long counts as hung, for as long afterwards.
-const HUNG: Duration = Duration::from_secs(5);
+pub const HUNG: Duration = Duration::from_secs(5);
 /// A disk that has had nothing to write for this long is synced anyway. Nothing else would show that it has hung.
 const PROBE_AFTER: Duration = Duration::from_millis(500);
 /// Writers do not count on a disk whose oldest write has waited this long. With the probe, that is within C8's two seconds.
@@ -148,6 +148,11 @@ impl Writes {
     /// Whether no new entry would become durable for now.
     pub fn is_blocked(&self, now: Moment) -> bool {
         self.is_stuck || matches!(self.condition(now), Disk::Full | Disk::Hung)
+    }
+
+    /// Whether it is blocked, and not just slow. A disk that is stuck may have hung, unless its last write was slow too.
+    pub fn has_halted(&self, now: Moment) -> bool {
+        self.is_stuck && self.last_waited < SLOW || matches!(self.condition(now), Disk::Full | Disk::Hung)
     }
 
     /// Whether a snapshot of this size can be stored. If not, the disk is reported as full for a while.

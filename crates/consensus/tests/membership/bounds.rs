@@ -1,5 +1,7 @@
 //! How much may happen in one check, and which part of the rule is left out of it.
 
+use zonedb_format::members::Members;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
     /// Of each replica. The last are the ones that the map wants, so with three voters four make one move and five make two.
@@ -11,6 +13,8 @@ pub struct Bounds {
     pub reinstates: bool,
     /// The voter that the operator gives up for that. The voter has stopped for good, so a disk may then go back unnoticed.
     pub given_up: Option<usize>,
+    /// The first membership, given one that has the founders as voters and the newcomers as learners.
+    pub begins: fn(Members) -> Members,
     /// What the map wants once one move has been made.
     pub sequel: Option<Sequel>,
     /// Who may lead the first term. Founder 1 is like 0 if it is leaving, and like 2 if it is staying.
@@ -116,6 +120,8 @@ pub enum Flaw {
     WordExcusesUnnamed,
     /// The voter that the operator gives up is only cut off, and runs on.
     GivesUpRunningVoter,
+    /// In a swap, a replica counts its witnesses only among the old voters.
+    SkipsNewVoters,
 }
 
 impl Bounds {

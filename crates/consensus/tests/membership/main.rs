@@ -3,7 +3,7 @@
 //!
 //! The wide bounds take some minutes on all cores, and several GiB:
 //! `WIDE_BOUNDS=all cargo test --release -p zonedb-consensus --test membership holds -- --nocapture`
-//! `WIDE_BOUNDS=7,29` runs just those places in their list, which begins at 1.
+//! `WIDE_BOUNDS=7,29` runs just those places in their list, which begins at 1. `MODEL_THREADS=2` leaves the other cores alone.
 
 mod bounds;
 mod model;
@@ -16,9 +16,11 @@ mod twins;
 
 use bounds::{Bounds, Flaw, Sequel};
 use model::{COMES_BACK, Group, NOTHING_LOST, ONE_LEADER, SPARE_MACHINE};
+use rosters::group_member;
 use stateright::{Checker, HasDiscoveries, Model};
 use std::collections::BTreeSet;
 use std::num::NonZero;
+use zonedb_format::members::{Members, Swap};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +32,7 @@ const LEAST: Bounds = Bounds {
     absent: &[],
     reinstates: false,
     given_up: None,
+    begins: std::convert::identity,
     sequel: None,
     first_leaders: &[0, 2],
     terms: 2,
@@ -113,6 +116,23 @@ const GIVEN_UP: Bounds =
 const CLONE_IN_A_DEMOTION: Bounds = Bounds { twins: true, losses: 2, changes: 1, ..DEMOTION };
 const DEMOTION_IN_A_MOVE: Bounds =
     Bounds { machines: &[0, 1, 2, 3], changes: 4, calls: 0, fragile: Some(2), ..DEMOTION };
+
+/// Its last replica is about to replace its first.
+fn nominated(members: Members) -> Members {
+    members.with_nominee(members.learners.last().copied())
+}
+
+fn swapping(members: Members) -> Members {
+    nominated(members.clone()).with_swap(Swap { old: group_member(0), new: members.learners[0] })
+}
+
+const FOUR_IN_A_MOVE: Bounds = Bounds { voters: 4, begins: nominated, changes: 2, calls: 0, ..FIVE };
+const FOUR_IN_A_SWAP: Bounds = Bounds { begins: swapping, changes: 1, calls: 1, ..FOUR_IN_A_MOVE };
+const FIVE_IN_A_MOVE: Bounds = Bounds { machines: &[0, 1, 2, 3, 4, 5], voters: 5, ..FOUR_IN_A_MOVE };
+const FIVE_IN_A_SWAP: Bounds = Bounds { begins: swapping, changes: 1, ..FIVE_IN_A_MOVE };
+const FIVE_IN_A_REPAIR: Bounds =
+    Bounds { begins: |it| nominated(it.with_demoted(Some(group_member(0)))), ..FIVE_IN_A_MOVE };
+const DOUBTED_NEIGHBOURS: Bounds = Bounds { doubts: true, ..BOTH_ENDS_OF_A_MOVE_LOST };
 
 const FALSE_NAME: Bounds = Bounds { false_word: Some(&[2]), ..ONE_UNNOTICED_DISK };
 const FALSE_ADOPTION: Bounds = Bounds { false_word: Some(&[]), losses: 2, ..ONE_UNNOTICED_DISK };
@@ -209,6 +229,21 @@ const WIDE: &[Bounds] = &[
     Bounds { false_word: Some(&[1]), ..DEMOTION },
     Bounds { false_word: Some(&[0]), ..FIVE },
     Bounds { false_word: Some(&[]), fragile: None, losses: 2, ..FIVE },
+    DOUBTED_NEIGHBOURS,
+    FOUR_IN_A_SWAP,
+    FOUR_IN_A_MOVE,
+    FIVE_IN_A_SWAP,
+    FIVE_IN_A_REPAIR,
+    FIVE_IN_A_MOVE,
+    Bounds { forgets_commits: true, ..FOUR_IN_A_SWAP },
+    Bounds { fragile: None, ..FOUR_IN_A_MOVE },
+    Bounds { fragile: Some(2), campaigns: 2, ..FOUR_IN_A_MOVE },
+    Bounds { machines: &[0, 1, 2, 3, 0], fragile: Some(0), ..FOUR_IN_A_MOVE },
+    Bounds { twins: true, ..FOUR_IN_A_SWAP },
+    Bounds { losses: 2, fragile: None, calls: 0, ..FOUR_IN_A_SWAP },
+    Bounds { calls: 1, ..FIVE_IN_A_SWAP },
+    Bounds { forgets_commits: true, ..FIVE_IN_A_SWAP },
+    Bounds { losses: 2, unnoticed: true, restores: true, calls: 0, ..DOUBTED_NEIGHBOURS },
 ];
 
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
@@ -217,7 +252,8 @@ fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<
 
 #[test]
 fn the_rule_holds() {
-    let threads = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let threads = std::env::var("MODEL_THREADS").map_or(cores, |it| it.parse().unwrap());
     let chosen = match std::env::var("WIDE_BOUNDS").as_deref() {
         Ok("all") => WIDE.to_vec(),
         Ok(places) => places.split(',').map(|place| WIDE[place.parse::<usize>().unwrap() - 1]).collect(),
@@ -271,6 +307,13 @@ fn it_finds_a_false_word_that_excuses_a_voter_which_it_does_not_name() {
 #[test]
 fn it_finds_an_unheard_voter_that_counts_a_forgotten_vote() {
     finds(Flaw::NoVectorWithVotes, FIVE, NOTHING_LOST);
+}
+
+/// Bug quorum-3.
+#[test]
+fn it_finds_a_voter_that_is_skipped_during_a_move_while_it_is_needed() {
+    finds(Flaw::NoVectorWithVotes, FIVE_IN_A_SWAP, NOTHING_LOST);
+    finds(Flaw::SkipsNewVoters, FIVE_IN_A_SWAP, NOTHING_LOST);
 }
 
 #[test]

@@ -57,7 +57,7 @@ pub fn rosters(bounds: &Bounds) -> Vec<Roster> {
         (bounds.voters..wishes[0].end).map(group_member).collect(),
     );
     let (mut found, mut rosters) =
-        (vec![(0, Members { voters, learners, ..Members::default() })], Vec::new());
+        (vec![(0, (bounds.begins)(Members { voters, learners, ..Members::default() }))], Vec::new());
     while let Some((wish, members)) = found.get(rosters.len()).cloned() {
         let is_done = members.is_steady() && members.voters.iter().all(|it| wishes[wish].contains(&who(*it)));
         let is_last = is_done && wish + 1 == wishes.len();

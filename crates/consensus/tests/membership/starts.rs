@@ -215,6 +215,9 @@ impl Group {
             members
                 .nominee
                 .take_if(|it| who(*it) != listener && self.bounds.has(Flaw::DoesNotWaitForNominee));
+            if let Some(swap) = members.swap.filter(|_| self.bounds.has(Flaw::SkipsNewVoters)) {
+                members = members.without(swap.new);
+            }
             let is_last = state.log(end)[usize::from(index)..].iter().all(|it| it.roster == entry.roster);
             let is_committed =
                 state.holds(state.committed(), End { term: entry.term, index }) && !(forgets && is_last);

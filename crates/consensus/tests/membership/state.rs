@@ -8,7 +8,7 @@ use std::sync::Arc;
 use zonedb_consensus::hearing::Hearing;
 use zonedb_format::replica::EntryId;
 
-pub const REPLICAS_MAX: usize = 5;
+pub const REPLICAS_MAX: usize = 6;
 
 /// An entry. It also stands for the log that ends there, which is a prefix of that of its term's leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

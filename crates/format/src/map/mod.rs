@@ -10,6 +10,7 @@ pub use issuers::Issuers;
 pub use member::{Host, Member, name_machines};
 pub use regions::{PLAN_AWAITED_FOR, Share, tile_of};
 
+use crate::members::GroupMember;
 use crate::memory::Memory;
 use crate::versions::{ClusterVersion, Release};
 use serde::{Deserialize, Serialize};
@@ -178,6 +179,15 @@ impl Placement {
     /// Every node that may have a replica, those that are leaving last.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.replicas.iter().chain(&self.leaving).map(|(_, node)| *node)
+    }
+
+    /// The voters of the last membership that the map knows to have committed, whereas `replicas` are only wanted. The map
+    /// drops replicas only when it learns of such a commit, and all that it has added since have higher ids.
+    pub fn committed_voters(&self) -> Vec<GroupMember> {
+        let mut voters = Vec::from_iter(self.replicas.iter().chain(&self.leaving).map(GroupMember::from));
+        voters.sort_by_key(|voter| voter.replica);
+        voters.truncate(self.replicas.len());
+        voters
     }
 }
 

@@ -121,7 +121,9 @@ impl RollCall {
         for (group, placement) in node.map().groups() {
             let missing = placement.nodes().filter(is_missing);
             let entry_of = |other| call.answers.get(&other)?.replicas.get(&group.into());
-            let is_needed = missing.clone().next().is_some() && !outvotes_the_silent(placement, entry_of);
+            let has_answered = |other| call.answers.contains_key(&other);
+            let is_needed =
+                missing.clone().next().is_some() && !outvotes_the_silent(placement, has_answered, entry_of);
             awaited.extend(missing.filter(|other| is_needed || is_expected(other)));
         }
         awaited.into_iter().collect()

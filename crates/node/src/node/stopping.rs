@@ -8,16 +8,19 @@
 use crate::context::NodeContext;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
+use crate::writes::HUNG;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::members::GroupMember;
 use zonedb_format::replication::{Health, Item};
-use zonedb_model::{Moment, rare};
+use zonedb_model::{Moment, NodeId, rare};
 
 /// A node that stops stays at least this long, for the votes and readers that count on it.
 const STAY_MIN: Duration = Duration::from_millis(250);
 /// A node gives up after this long without a further demotion or promotion.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// It also allows for this many round trips and syncs, which an election and two commits can take.
+const STEPS_OF_A_DEMOTION: u32 = 12;
 /// A warning names at most this many groups.
 const NAMED_MAX: usize = 32;
 
@@ -27,20 +30,32 @@ pub struct Stopping {
     most_demotions: usize,
     fewest_demotions: usize,
     progress_at: Moment,
+    /// The longest that a round trip and a sync have taken among the voters that could help.
+    slowest_step: Duration,
 }
 
 impl Stopping {
     pub fn new(now: Moment) -> Self {
-        Self { since: now, most_demotions: 0, fewest_demotions: 0, progress_at: now }
+        Self {
+            since: now,
+            most_demotions: 0,
+            fewest_demotions: 0,
+            progress_at: now,
+            slowest_step: Duration::ZERO,
+        }
     }
 
     pub fn is_overdue(&self, now: Moment) -> bool {
-        now - self.progress_at >= PATIENCE
+        now - self.progress_at >= PATIENCE + self.slowest_step * STEPS_OF_A_DEMOTION
     }
 
     /// Call it at every tick, until it returns that the node may stop.
     pub fn tick(&mut self, node: &mut NodeContext, replicas: &Replicas) -> bool {
-        announce(node, replicas);
+        let voters = replicas.iter().flat_map(|it| it.log().members().counted()).map(|it| it.node);
+        let voters = BTreeSet::from_iter(voters);
+        announce(node, &voters);
+        let steps = voters.into_iter().filter_map(|it| time_of_a_step(node, it));
+        self.slowest_step = steps.fold(self.slowest_step, Duration::max);
         let demotions = replicas.iter().filter(|it| it.log().settled_members().demoted.is_some()).count();
         if !(self.fewest_demotions..=self.most_demotions).contains(&demotions) {
             self.most_demotions = self.most_demotions.max(demotions);
@@ -63,9 +78,17 @@ impl Stopping {
     }
 }
 
+/// How long a round trip to a voter and a sync there take, unless it is silent or its disk has halted.
+fn time_of_a_step(node: &NodeContext, voter: NodeId) -> Option<Duration> {
+    let has_halted =
+        if voter == node.me() { node.writes.has_halted(node.now) } else { node.peers.has_disk_halted(voter) };
+    let step = (node.peers.delay(voter) + node.peers.sync_time(voter)).min(HUNG);
+    (!has_halted && !node.peers.is_silent(voter)).then_some(step)
+}
+
 /// Whether the group could still demote a voter that is away, so that this replica can restart.
 /// A voter that cannot help at this instant may only be stalling, so the hope ends only when too many have left or are stopping.
-fn awaits_demotion(replica: &Replica, node: &NodeContext) -> bool {
+pub fn awaits_demotion(replica: &Replica, node: &NodeContext) -> bool {
     let members = replica.log().settled_members();
     let could_do_without = |absent: GroupMember| {
         let may_help = |it: GroupMember| it != absent && !node.peers.has_left(it.node);
@@ -87,14 +110,13 @@ fn awaits_promotion(replica: &Replica, node: &NodeContext) -> bool {
         && replica.can_store_members(node)
 }
 
-/// Tells the writers, who then demote a voter that is down at once. A node whose disk is blocked could store no demotion.
-fn announce(node: &mut NodeContext, replicas: &Replicas) {
-    if node.writes.is_blocked(node.now) {
+/// Tells the writers, who then demote a voter that is down at once. A node whose disk has halted could store no demotion.
+fn announce(node: &mut NodeContext, voters: &BTreeSet<NodeId>) {
+    if node.writes.has_halted(node.now) {
         return;
     }
     node.peers.on_stopping(node.me());
-    let voters = replicas.iter().flat_map(|it| it.log().members().counted()).map(|it| it.node);
-    for other in BTreeSet::from_iter(voters) {
+    for &other in voters {
         if other != node.me() && node.peers.is_up(other) {
             node.post(other, Item::Stopping);
         }

@@ -18,6 +18,7 @@ use std::time::Duration;
 use zonedb_format::operator::{Stall, StallCause};
 use zonedb_format::replica::GroupId;
 use zonedb_format::request::Decline;
+use zonedb_model::clocks::ClockDoubt;
 use zonedb_model::{Moment, Position};
 
 /// Longer than any election or handover that succeeds.
@@ -126,7 +127,9 @@ impl Replica {
             return None;
         }
         if node.peers.clock.timeline().is_none() {
-            return Some(StallCause::NoLogicalClock);
+            // No roll call ends while most wall clocks have stepped.
+            let has_stepped = matches!(node.time.doubt(), Some(ClockDoubt::Stepped { .. }));
+            return Some(if has_stepped { StallCause::UnknownTime } else { StallCause::NoLogicalClock });
         }
         if node.game.as_ref().is_none_or(|game| game.version < shard.game_version()) {
             return Some(StallCause::NoGame);

@@ -3,6 +3,7 @@
 
 use super::Replica;
 use crate::context::NodeContext;
+use crate::node::stopping::awaits_demotion;
 use std::time::Duration;
 use zonedb_consensus::Consensus;
 use zonedb_consensus::members::{self, Beliefs};
@@ -91,8 +92,8 @@ fn hand_over(replica: &mut Replica, node: &mut NodeContext, transferee: GroupMem
 /// slowly, and they must not all be stopping, as when the whole cluster is.
 fn can_do_without_absent(node: &NodeContext, members: &Members) -> bool {
     let can_store = |it: GroupMember| match it.node == node.me() {
-        true => !node.writes.is_blocked(node.now),
-        false => node.peers.is_up(it.node) && !node.peers.is_blocked(it.node),
+        true => !node.writes.has_halted(node.now),
+        false => node.peers.is_up(it.node) && !node.peers.has_disk_halted(it.node),
     };
     let stays = |it: GroupMember| !node.peers.is_silent(it.node) && !node.peers.is_stopping(it.node);
     members.has_majority(can_store) && members.counted().any(|it| can_store(it) && stays(it))
@@ -114,7 +115,10 @@ impl Replica {
             return;
         }
         let is_unwell = node.health() >= Health::Unwell;
-        self.is_reshaping = if (is_unwell || node.time.is_doubt_lasting()) && self.flee(node, !is_unwell) {
+        // A writer that is stopping demotes first, since a hand-over to a distant node may fail and cost an election.
+        let may_flee = (is_unwell || node.time.is_doubt_lasting())
+            && !(node.peers.is_stopping(node.me()) && awaits_demotion(self, node));
+        self.is_reshaping = if may_flee && self.flee(node, !is_unwell) {
             true
         } else {
             self.follow_absences(node) | (self.change_members(node) || self.restore_writer(node))
@@ -212,7 +216,7 @@ impl Replica {
     pub fn can_store_members(&self, node: &NodeContext) -> bool {
         self.consensus.has_started()
             && self.log().settled_members().is_voter(self.id)
-            && !node.writes.is_blocked(node.now)
+            && !node.writes.has_halted(node.now)
     }
 
     fn propose_members(&mut self, node: &mut NodeContext, next: Members) {

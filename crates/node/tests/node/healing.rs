@@ -191,6 +191,39 @@ fn a_node_restarts_beside_a_dead_machine_and_a_slow_one() {
     }
 }
 
+/// Each node in turn is slowed down. `gap` after another has died, the third is restarted in order.
+fn restart_beside_a_dead_machine_and(slow_down: fn(&mut Rig, usize), gap: u64) {
+    for (slow, dead, stopped) in [(0, 1, 2), (1, 0, 2), (2, 1, 0)] {
+        let mut rig = Rig::new(Shape { columns: 8, ..Shape::default() });
+        slow_down(&mut rig, slow);
+        rig.run(ms(8000));
+        rig.hosts[dead].crash();
+        rig.run(ms(gap));
+        stop_within(&mut rig, stopped, 45);
+        assert!(has_demoted(&rig, stopped, Some(dead)), "{slow} is slow: {:?}", demoted(&rig, stopped));
+        (rig.hosts[slow].send_delay, rig.hosts[slow].sync_time) = (ms(0), ms(1));
+        rig.restart(stopped);
+        rig.finish();
+    }
+}
+
+/// Bug ember-3.
+#[test]
+fn a_node_restarts_beside_a_dead_machine_and_a_far_one() {
+    for gap in [0, 1000] {
+        restart_beside_a_dead_machine_and(|rig, node| rig.hosts[node].send_delay = ms(500), gap);
+        restart_beside_a_dead_machine_and(|rig, node| rig.hosts[node].send_delay = ms(900), gap);
+    }
+}
+
+/// Bug ember-5.
+#[test]
+fn a_node_restarts_beside_a_dead_machine_and_a_very_slow_disk() {
+    for gap in [1000, 10_000] {
+        restart_beside_a_dead_machine_and(|rig, node| rig.hosts[node].sync_time = ms(2500), gap);
+    }
+}
+
 #[test]
 fn nobody_is_demoted_beside_a_disk_that_has_hung() {
     let mut rig = one_zone();

@@ -169,6 +169,26 @@ fn assert_waits_for_the_clock(rig: &mut Rig, node: usize, zone: ShardId) {
     assert!(report(rig, node).lacks_clock);
 }
 
+/// Bug season-11.
+#[test]
+fn zones_that_wait_after_a_weekend_name_the_cause_and_the_command() {
+    let mut rig = Rig::new(Shape::default());
+    for node in 0..3 {
+        rig.hosts[node].clock_error = ms(62 * 3_600_000);
+        rig.restart(node);
+    }
+    rig.run(ms(8000));
+    let replicas = (0..3).flat_map(|node| rig.replicas(node));
+    let causes = Vec::from_iter(replicas.filter_map(|it| Some(it.stall?.to_string())));
+    assert_eq!(causes.len(), 3, "{causes:?}");
+    assert!(
+        causes.iter().all(|it| it.contains("over a day") && it.contains("`zonedb accept-time`")),
+        "{causes:?}"
+    );
+    rig.accept_time();
+    rig.finish();
+}
+
 /// Bug queries-150.
 #[test]
 fn a_zone_that_restarts_cut_off_with_a_slow_clock_stamps_no_lower_than_the_others() {

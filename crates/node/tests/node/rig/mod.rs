@@ -43,6 +43,8 @@ pub struct Shape {
     pub nodes: u32,
     /// So many of the first nodes share a machine.
     pub together: usize,
+    /// The nodes are dealt over so many machines, if there are more.
+    pub machines: usize,
     pub replicas: u8,
     pub columns: u16,
     pub retention: Duration,
@@ -52,7 +54,16 @@ pub struct Shape {
 impl Default for Shape {
     fn default() -> Self {
         let (retention, repair_after) = (ms(60_000), ms(600_000));
-        Self { seed: 1, nodes: 3, together: 1, replicas: 3, columns: 3, retention, repair_after }
+        Self {
+            seed: 1,
+            nodes: 3,
+            together: 1,
+            machines: usize::MAX,
+            replicas: 3,
+            columns: 3,
+            retention,
+            repair_after,
+        }
     }
 }
 
@@ -140,7 +151,7 @@ impl Rig {
             messages: 0,
         };
         for node in 0..shape.nodes as usize {
-            rig.add_node_beside(if node < shape.together { 0 } else { node });
+            rig.add_node_beside(if node < shape.together { 0 } else { node % shape.machines });
         }
         rig
     }

@@ -32,6 +32,8 @@ pub struct Players {
     /// From a call's first attempt to its answer.
     pub longest_wait: Duration,
     pub resends: u64,
+    /// They waste no attempt on these nodes, as a gateway wastes none on a node to which it has no link.
+    pub unlinked: Vec<NodeId>,
 }
 
 impl Players {
@@ -55,6 +57,7 @@ impl Players {
             acknowledged: Vec::new(),
             longest_wait: Duration::ZERO,
             resends: 0,
+            unlinked: Vec::new(),
         }
     }
 
@@ -85,6 +88,9 @@ impl Players {
                 player.node.0 += 1;
             }
             player.node.0 %= nodes;
+            while self.unlinked.contains(&player.node) {
+                player.node.0 = (player.node.0 + 1) % nodes;
+            }
             // An odd ticket is one that has had no reply.
             player.ticket = (player.ticket + 1) | 1;
             player.send_at = now + RESEND_AFTER;
