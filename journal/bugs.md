@@ -592,13 +592,13 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [k-large-zone](bugs/k-large-zone.md) | A zone of millions of rows waits for seconds at each change of writer, and one script can hold its node | partly fixed |
 | [peak-1](bugs/peak-1-world-does-not-return-from-a-power-cut.md) | After a power cut of nodes and gateways, a busy world does not come back | fixed |
 | [quorum-1](bugs/quorum-1-stop-ends-before-its-demotions.md) | An orderly restart beside a dead machine left part of a large world stopped | fixed |
-| [quorum-3](bugs/quorum-3-restart-during-a-repair.md) | With five replicas, two dead machines and a restart during their repair stop shards for good | open |
+| [quorum-3](bugs/quorum-3-restart-during-a-repair.md) | With five replicas, two dead machines and a restart during their repair stop shards for good | fixed |
 | [quorum-4](bugs/quorum-4-slow-node-prevents-demotion.md) | A distant node kept a dead machine from being demoted, so the next restart stopped zones | fixed |
-| [quorum-5](bugs/quorum-5-move-within-a-machine.md) | A move within a machine, beside a dead machine, leaves the whole world waiting after a power cut | open |
-| [quorum-6](bugs/quorum-6-power-cut-during-a-move.md) | A power cut during a move, with one machine lost, stops the healthy machines' zones too | open |
+| [quorum-5](bugs/quorum-5-move-within-a-machine.md) | A move within a machine, beside a dead machine, leaves the whole world waiting after a power cut | fixed |
+| [quorum-6](bugs/quorum-6-power-cut-during-a-move.md) | A power cut during a move, with one machine lost, stops the healthy machines' zones too | fixed |
 | [reports-2](bugs/reports-2-full-bucket-cannot-be-pruned.md) | A bucket that reaches its quota can never be pruned | fixed |
 | [reports-9](bugs/reports-9-unanswered-upload-stops-the-backup.md) | One unanswered upload stopped the backup's moments for minutes | fixed |
-| [season-11](bugs/season-11-world-waits-after-a-weekend.md) | A world that was off for a weekend does not start | open |
+| [season-11](bugs/season-11-world-waits-after-a-weekend.md) | A world that was off for a weekend does not start | partly fixed |
 | [x-accepted-time-is-forgotten](bugs/x-accepted-time-is-forgotten.md) | A crash just after `accept-time` made the world wait for it again | fixed |
 | [sockets-2](bugs/sockets-2-failed-fetch-waits-ten-minutes.md) | A gateway whose first request to its provider fails stays unready for ten minutes | fixed |
 | [sockets-3](bugs/sockets-3-queued-guest-blocks-other-connects.md) | A new guest in the queue of logins blocks every other `connect` of its device | fixed |
@@ -615,11 +615,11 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [chimes-1](bugs/chimes-1-outage-ends-a-tick-for-good.md) | One outage ends a correct tick for good | fixed |
 | [chimes-2](bugs/chimes-2-old-writer-stops-senders.md) | The new dead letters make a writer of release 0.5 stop their senders | fixed |
 | [chimes-3](bugs/chimes-3-catching-up-never-ends.md) | Catching up never ends if twice the usual time runs away too | fixed |
-| [ember-3](bugs/ember-3-far-node-leaves-zones-stopped.md) | An orderly stop beside a dead machine and a node 500 ms away leaves zones stopped | open |
-| [ember-5](bugs/ember-5-slow-disk-prevents-demotion.md) | A disk that is slow, and not hung, still prevents a demotion | open |
+| [ember-3](bugs/ember-3-far-node-leaves-zones-stopped.md) | An orderly stop beside a dead machine and a node 500 ms away leaves zones stopped | fixed |
+| [ember-5](bugs/ember-5-slow-disk-prevents-demotion.md) | A disk that is slow, and not hung, still prevents a demotion | fixed |
 | [vault-5](bugs/vault-5-retyped-struct-stops-the-loader.md) | A retyped struct stopped the guide's loader for good | fixed |
 | [ember-1](bugs/ember-1-short-stall-ends-a-stop.md) | A short stall of the third node ended an orderly stop before its demotions | fixed |
-| [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | partly fixed |
+| [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | fixed |
 | [sieve-1](bugs/sieve-1-short-stop-stalls-a-tick-of-many-rows.md) | A short stop stalls a costly tick of many rows for minutes | fixed |
 | [sieve-2](bugs/sieve-2-moving-row-behind-a-failing-one.md) | A row that moves in each period, behind a row that always fails, never has its tick again | fixed |
 

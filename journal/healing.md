@@ -22,7 +22,7 @@ Two more have their own entries: [a roll call of a majority](roll-call.md#a-majo
 
 **Count witnesses.** A starting replica goes on once every majority that may have committed has one sound witness, or two undoubted disks of which its own may be one. With three voters that is the old rule. With five, four disks suffice.
 The writer or a candidate may now be unheard. So ballots carry the crash vector, and so do acknowledgements unless the group is three plain voters. Whoever learns of a later process drops the earlier one's votes.
-An acknowledgement names only its group's nodes. During a move, every voter that counts must still answer, because moves are short and have had the most bugs.
+An acknowledgement names only its group's nodes. During a move in a group of three, every voter that counts must still answer. Larger groups [count witnesses then too](bugs/quorum-3-restart-during-a-repair.md).
 
 **Demote an absent voter.** The writer commits a membership in which one voter does not count, while a majority keeps its size. It returns by a committed nomination, and then a promotion.
 
@@ -72,6 +72,40 @@ The model could not reach this, because it gave no word once a disk had gone bac
 
 Their first run lost an entry with the present rule. A votes for B and goes back, B wins and is emptied, and A's old folder is adopted. C had every call, but had not heard of that term, and a late append of B's first process then replaced an entry.
 A true adoption beside a B that never stood leaves the same input, so the manual now speaks of a disk's last calls *or votes*, and the model's unnamed voter must know of every election.
+
+## A stopping voter releases a stalled one
+
+A stops in order while C is silent, so C is demoted. If C is dead, A must be able to restart with B. If C only stalls, B and C must be able to go on without A ([ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md)).
+The third pair of histories above forbids both in general, because A's disk would still say that C is demoted. But a voter that stops in order can write something else first.
+
+**The rule.** If C has neither refused a connection nor been away for 5 s, A stores that it has *released* C, and then tells B.
+
+- B counts C, as after `--for-good`, until A inquires. B keeps that only in memory.
+- Until A has caught up, its answers say that it has released. Whoever hears that needs C as a witness, except A itself if B is sound, since a sound B has all that it committed with C.
+- Such a start takes two rounds of answers, because C may help to commit after it has answered, and before B has.
+- A replica that an operator vouches for assumes that a voter which is named or doubted may have released.
+
+The model finds a lost entry if A stores nothing, if A forgets the release before it has caught up, if B keeps it after A's inquiry, if there is one round, or without the last point.
+
+| Option | Why not |
+|---|---|
+| Stay longer | Any limit leaves a longer stall, and makes every stop beside a dead machine that slow |
+| Leave C nominated | Every restart then waits for C, and B cannot be elected to promote it |
+| Release every demoted voter | A power cut during any restart beside a long dead machine would need an operator |
+
+**What it costs.** With C away, A and B now wait in the first of these histories, because they have the same disks in the second:
+
+- C dies, and A stops and releases it. B restarts, and so does A.
+- C stalls, and A stops and releases it. C wakes, commits with B, and dies. B's disk goes back, and both start.
+
+## The table in other scenes
+
+`sequences.rs` also runs every cell with two nodes a machine, beside a node that is 30 ms away with syncs of 10 ms, and at three stages of a move within a machine that is lost or that survives. The limits are the manual's.
+
+- Four of those tests first missed a limit of 1 s, though the zone had its writer as soon as at rest. The test's players try the nodes in turn, and spent 150 ms on each node of a dead machine. They now spend that once for a machine.
+- Beside the slow node, a restart then missed that limit. A starting replica dropped the other's trial, which was repeated up to 120 ms later. It now answers the last trial as soon as it has started.
+
+The simulator also draws the budget of hand-overs small, in the seeds that have few demotions.
 
 ## Evidence
 

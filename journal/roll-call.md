@@ -77,6 +77,20 @@ It leaves out elections, uncommitted entries, clones, the operator's names and a
 **What is weaker.** A transaction that only a silent node has keeps the old clock's stamp, and may commit after that node's return. A clone answers for an original that still runs. And a disk that goes back unnoticed before it answers can hide a demotion, and so defeat the rule by going back again.
 Each leaves the caller the same input as a harmless power cut, and none loses a call.
 
+### Wanted replicas are no voters
+
+The rule also required an undoubted majority of the map's `replicas`, which are only wanted. An empty newcomer then stood in the place of a running voter, and one dead machine stopped the world ([quorum-5](bugs/quorum-5-move-within-a-machine.md), [quorum-6](bugs/quorum-6-power-cut-during-a-move.md)).
+The model had missed that because it asked only that the clock start in *some* order of events. It now requires a start whenever no disk is lost, a minority is silent, and the rest could commit. Its map can also learn that a move has ended.
+
+| Rule for the map's replicas | Result in the model |
+|---|---|
+| An undoubted majority of the wanted ones | Waits when it need not |
+| An undoubted majority of the committed voters, as the finder suggested | Two clocks. A move ends without the voter that leaves, and a second voter's disk goes back. Those two answer as the old majority, while the new majority is silent |
+| That, and an answer from most of the wanted ones' nodes | Two clocks, when the map wants two moves at once and only the first has been made |
+| **Chosen.** That, and the silent nodes are a minority at every stage of the moves | Holds |
+
+An empty newcomer's answer is enough for the second part, since its node has stored the timeline. `it_finds_a_move_that_an_old_disk_hides` has both histories with two clocks.
+
 ### Not done
 
 The caller is the directory's writer, and with three replicas the directory cannot start after a power cut that destroys one of its machines. Five replicas would heal that, but a group's size is fixed at its founding, since memberships change only by swaps.

@@ -1,6 +1,6 @@
 # ember-3: An orderly stop beside a dead machine and a node 500 ms away leaves zones stopped
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,12 +9,16 @@ It was found on real processes by an independent tester of healing (a model). On
 
 ## Cause
 
-Likely, by reading and from logs: the stopping node is `Unwell`, so it yields in elections and hands its writers to the far node. Those elections and hand-overs outlast `PATIENCE` in `node/stopping.rs`, and do not count as progress.
+A stop gave up after 3 s without a further demotion, however long a round trip took. The stopping writer also handed over to the far node before it demoted, and an election there takes several round trips.
 
-## A fix to try
+## Fix
 
-A stopping writer should demote before it hands over, and should not yield in an election while a demotion is awaited. No fix has been tried, for lack of time.
+A stopping writer demotes before it hands over. The stop's patience is 3 s, plus twelve times the longest round trip and sync among the voters that can help. The rules for safety have not changed, so the models have not.
+
+## Cost
+
+A stop that cannot get its demotions lasts longer beside a slow node: 9 s at 500 ms, and 63 s at most. With five replicas, a stopping node keeps a writer for up to half a second longer if a voter has just fallen silent.
 
 ## Test
 
-[`ember/3_far_node_leaves_zones_stopped.py`](../../testing/known-bugs/ember/3_far_node_leaves_zones_stopped.py) is expected to fail.
+`a_node_restarts_beside_a_dead_machine_and_a_far_one` in `crates/node/tests/node/healing.rs` has delays of 500 and 900 ms, and failed without the fix. The finder's script holds (one run).

@@ -1,6 +1,6 @@
 # ember-5: A disk that is slow, and not hung, still prevents a demotion
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,13 +9,19 @@ It was found on real processes by an independent tester of healing (a model). On
 
 ## Cause
 
-By reading: `can_do_without_absent` asks `Writes::is_blocked`, which is also true while the oldest write has waited 1.2 s. A write waits behind the one before it, so that happens from syncs of about 0.6 s on.
+`can_do_without_absent` asked `Writes::is_blocked`, which is also true while the oldest write has waited 1.2 s. A write waits behind the one before it, so that happens from syncs of about 0.6 s on.
 
-## A fix to try
+## Fix
 
-Refuse a demotion only beside `Disk::Full` or `Disk::Hung`, as the manual says. A peer's header has one flag for all three states, which consensus also reads, so the writer needs another way to tell them apart. At such a pace a demotion can also outlast a stop's 3 s. No fix has been tried, for lack of time.
+A demotion is refused only beside a disk that has *halted*: one that is blocked, and has not shown that it still stores. A node's own disk shows that by its last slow write. A peer's shows it when its version rises while it is blocked.
+Every header already has that version, and a full or hung disk does not raise it. So the protocol is unchanged, and the fix works beside release 0.5. A stop also [allows for the slow syncs](ember-3-far-node-leaves-zones-stopped.md).
+
+We first meant to go by the header's time of a sync. But a disk that has just hung reports the same times as a slow one for 5 s, which is just when a dead machine is demoted.
+
+## Cost
+
+A slow disk that then hangs or fills counts as slow for up to 5 s more. A demotion that is proposed in that time commits only once the disk works again.
 
 ## Test
 
-[`ember/5_slow_disk_prevents_demotion.py`](../../testing/known-bugs/ember/5_slow_disk_prevents_demotion.py) is expected to fail. It rests on timing: it held in a developer's three runs on a busy machine, of which one was before the fix for [ember-1](ember-1-short-stall-ends-a-stop.md).
-Since that fix a stop waits through a passing block of another node's disk, but the writer's rule is unchanged.
+`a_node_restarts_beside_a_dead_machine_and_a_very_slow_disk` in `crates/node/tests/node/healing.rs` failed without the fix. `nobody_is_demoted_beside_a_disk_that_has_hung` guards the other side. The finder's script holds (one run).

@@ -1,6 +1,6 @@
 # quorum-5: A move within a machine, beside a dead machine, leaves the whole world waiting after a power cut
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,12 +9,20 @@ An independent tester of healing (a model) found it on real processes. No zone h
 
 ## Cause
 
-By reading: a new replica counts no witness on its own machine, so it stays doubted. `outvotes_the_silent` wants a majority of the wanted replicas, which have that newcomer in the place of a running voter.
+A new replica counted no witness on its own machine, so beside a dead machine it stayed doubted. `outvotes_the_silent` wanted an undoubted majority of the wanted replicas, which have that newcomer in the place of a running voter.
 
-## A fix to try
+## Fix
 
-Let the roll call count the committed voters, and let a newcomer excuse a demoted voter as the voters do.
+- The roll call [counts the committed voters](../roll-call.md#wanted-replicas-are-no-voters). A newcomer's node must still answer, but its replica may be empty.
+- A newcomer counts a witness on its own machine if that is sound. The witness has then caught up since any loss that the two shared. So a drain within a machine ends beside a dead one.
+
+The finder suggested that a newcomer should excuse the demoted voter. We did not take that, since a newcomer is doubted, and the model already shows a loss when a doubted replica does so (`DoubtedExcusesDemoted`).
+
+## Cost
+
+None is known.
 
 ## Test
 
-[`quorum/5_move_within_a_machine_stops_the_roll_call.py`](../../testing/known-bugs/quorum/5_move_within_a_machine_stops_the_roll_call.py) is expected to fail.
+`it_finds_a_wait_for_an_empty_newcomer` in `crates/consensus/tests/roll_call.rs` shows the earlier rule failing in the model. `three_replicas_do_so_beside_an_empty_newcomer` in `crates/node/tests/node/sequences.rs` runs the manual's table during such a move.
+The model of memberships holds with the newcomer's rule in places 66 and 80, and still finds the loss if an unsound neighbour counts. The finder's script holds (one run).

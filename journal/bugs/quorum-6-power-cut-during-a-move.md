@@ -1,6 +1,6 @@
 # quorum-6: A power cut during a move, with one machine lost, stops the healthy machines' zones too
 
-**Status:** open
+**Status:** fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -9,12 +9,12 @@ An independent tester of healing (a model) found it on real processes. In 4 runs
 
 ## Cause
 
-By reading, the second half of [quorum-5](quorum-5-move-within-a-machine.md): the roll call counts wanted replicas as voters.
+It is the second half of [quorum-5](quorum-5-move-within-a-machine.md): the roll call counted wanted replicas as voters.
 
-## A fix to try
+## Fix
 
-Let the roll call count the committed voters.
+The roll call [counts the committed voters](../roll-call.md#wanted-replicas-are-no-voters), which `Placement::committed_voters` gives.
 
 ## Test
 
-[`quorum/6_power_cut_during_a_move_stops_healthy_zones.py`](../../testing/known-bugs/quorum/6_power_cut_during_a_move_stops_healthy_zones.py) is expected to fail.
+See quorum-5. The finder's script holds (one run).

@@ -1,6 +1,6 @@
 # season-11: A world that was off for a weekend does not start
 
-**Status:** open
+**Status:** partly fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -11,10 +11,20 @@ An independent tester of a studio's routine (a model) found it on real processes
 
 A start over a day after the last stored time cannot be told from a step of the clocks.
 
-## A fix to try
+## Fix
 
-Only an outside time tells the two apart. Meanwhile the messages should name the cause and the command.
+Each shard's line in the log and in the status now says that its writer's clock is not confirmed, names a day off as a cause, and names `zonedb accept-time`. Its alert has the cause `unknown_time`.
+
+## What is left
+
+The wait itself. These histories give every node the same disk, clocks and packets:
+
+- The machines are off for 62 hours, and the world should go on.
+- They reboot at once with clocks that are 62 hours ahead, and every timer of those hours would fire early.
+
+Only a time from outside the cluster tells the two apart.
 
 ## Test
 
+`zones_that_wait_after_a_weekend_name_the_cause_and_the_command` in `crates/node/tests/node/stamps.rs` checks the messages.
 [`season/11_world_waits_after_a_weekend.py`](../../testing/known-bugs/season/11_world_waits_after_a_weekend.py) is expected to fail.

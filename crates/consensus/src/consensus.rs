@@ -186,6 +186,7 @@ impl Consensus {
                 self.on_ballot(host, from, term, trial, granted)
             }
             ReplicaMessage::TakeOver { term } => self.on_take_over(host, term),
+            ReplicaMessage::Release { demoted } => self.on_release(host, from, demoted),
             ReplicaMessage::Tail { after, records, end } => self.on_tail(host, from, after, records, end),
             ReplicaMessage::Offer { .. }
             | ReplicaMessage::Fetch { .. }

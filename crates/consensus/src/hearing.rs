@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::replication::RecoveryResponse;
+use zonedb_format::replication::{DiskState, RecoveryResponse};
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
 
@@ -22,6 +22,8 @@ enum Credit {
     Doubted,
     /// Nothing speaks against its disk, and nothing has yet shown it to be current.
     Unproven,
+    /// The same, but it has let another voter count the demoted one.
+    HasReleased,
     Sound,
 }
 
@@ -85,6 +87,7 @@ impl Hearing {
         let credit = match recovery_response.is_sound {
             true => Credit::Sound,
             false if recovery_response.is_doubted() => Credit::Doubted,
+            false if recovery_response.disk == DiskState::HasReleased => Credit::HasReleased,
             false => Credit::Unproven,
         };
         self.heard.insert(witness, credit);
@@ -132,6 +135,11 @@ impl Hearing {
     /// Whether a voter may have forgotten that it won with the listener's vote. Its other voters may have answered before that.
     pub fn has_heard_a_doubted_voter(&self) -> bool {
         self.voters().any(|it| self.is_doubted(it))
+    }
+
+    /// See [`Self::begin_second_round`]. After a release, the demoted voter may help to commit until the third has answered.
+    pub fn needs_second_round(&self) -> bool {
+        self.has_heard_a_doubted_voter() || self.heard.values().any(|it| *it == Credit::HasReleased)
     }
 
     /// A later process has taken over `node`, so it must be heard again. What the earlier one said still counts.
@@ -217,6 +225,16 @@ impl Hearing {
                 .any(is_alone)
     }
 
+    /// The demoted voter, if another may have released it, and no sound witness can say what came of that.
+    fn released_voter(&self, me: GroupMember, members: &Members) -> Option<GroupMember> {
+        let has_not_released = |it| matches!(self.heard.get(&it), Some(Credit::Unproven | Credit::Sound));
+        members.demoted.filter(|_| {
+            members.seats() == 3
+                && !members.counted().all(has_not_released)
+                && !members.counted().all(|it| it == me || self.is_sound(it))
+        })
+    }
+
     /// The listener's own recovery response must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
         let trusts_itself = Bug::StartOnDoubtedMajority.is_planted()
@@ -227,6 +245,12 @@ impl Hearing {
         let Outlook { me, disk, founders, mapped, is_beside, .. } = *outlook;
         let is_voter = self.voters().any(|it| it == me);
         let may_hide_a_commit = |members: &Members| match disk {
+            OwnDisk::VouchedFor if is_voter => {
+                self.released_voter(me, members).is_some_and(|it| !self.is_excused(outlook, it))
+            }
+            OwnDisk::Unproven if is_voter && self.released_voter(me, members).is_some() => {
+                self.lacks_witnesses(outlook, &members.with_demoted(None))
+            }
             OwnDisk::VouchedFor | OwnDisk::New => false,
             OwnDisk::Unproven if !is_voter => members.could_go_on_with(|it| self.is_doubted(it)),
             OwnDisk::Unproven | OwnDisk::Doubted => self.lacks_witnesses(outlook, members),
@@ -395,10 +419,7 @@ mod tests {
     }
 
     fn undoubted() -> RecoveryResponse {
-        RecoveryResponse {
-            disk: zonedb_format::replication::DiskState::Undoubted,
-            ..RecoveryResponse::default()
-        }
+        RecoveryResponse { disk: DiskState::Undoubted, ..RecoveryResponse::default() }
     }
 
     /// Replica 1 may have committed with 2 alone, and gone back since.

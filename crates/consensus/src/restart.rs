@@ -32,6 +32,9 @@
 //! no witness, and does not wait for the voters that the operator has named as away. That word stays in the process's memory, so
 //! no old disk can bring it back. No word stands in for a doubted replica's witnesses.
 //!
+//! A voter of three that stops beside a demoted one that may only be stalling *releases* it: the third may count that voter until
+//! the first inquires. The first stores that beforehand, and until it has caught up its answers excuse no demoted voter.
+//!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
 use crate::Log;
@@ -72,6 +75,8 @@ pub struct Standing {
     rests_on_a_word: bool,
     /// The nodes that an operator has said will never start on their folders again.
     gone_for_good: Vec<NodeId>,
+    /// The voter that has released a demoted one, and that one.
+    release: Option<(GroupMember, GroupMember)>,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
@@ -104,6 +109,7 @@ impl Standing {
             voucher: None,
             rests_on_a_word: false,
             gone_for_good: Vec::new(),
+            release: None,
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -156,11 +162,12 @@ impl Inquiry {
 }
 
 impl Consensus {
-    fn recovery_response(&self) -> RecoveryResponse {
+    fn recovery_response(&self, host: &impl View) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
         let disk = match self.provenance.doubt {
             Some(_) => DiskState::DoubtedUnlessSound,
+            None if host.has_released() => DiskState::HasReleased,
             None => DiskState::Undoubted,
         };
         RecoveryResponse {
@@ -168,7 +175,7 @@ impl Consensus {
             end: log.end(),
             settled,
             proposed,
-            is_sound: self.is_sound(),
+            is_sound: self.is_sound() && !host.has_released(),
             disk,
         }
     }
@@ -225,17 +232,39 @@ impl Consensus {
         self.standing.gone_for_good = union(std::mem::take(&mut self.standing.gone_for_good), lost.into());
     }
 
-    /// Counts the demoted voter again, for as long as the voters that are gone for good leave no majority without it.
+    /// Lets the other voter that counts count the demoted one. The node must have stored that it does so.
+    pub fn release(&self, host: &mut impl Host) {
+        let members = self.log().members();
+        let Some(demoted) = members.demoted else { return };
+        for voter in members.counted().filter(|it| it.replica != self.id) {
+            self.tell(host, voter, ReplicaMessage::Release { demoted });
+        }
+    }
+
+    pub(crate) fn on_release(&mut self, host: &mut impl Host, from: GroupMember, demoted: GroupMember) {
+        self.standing.release = Some((from, demoted));
+        self.review_reinstatement(host);
+        host.emit(Output::Rouse);
+    }
+
+    /// Counts the demoted voter again, for as long as the voters that are gone for good, or one that has released it, leave no
+    /// majority without it.
     ///
     /// Any two majorities of all the voters meet, so that is safe while no disk goes back. But those voters' folders still take it
     /// for demoted. If one came back, it would let a disk that has gone back to this time start without the latest calls.
     pub(crate) fn review_reinstatement(&mut self, host: &mut impl Host) {
         self.standing.gone_for_good.retain(|it| host.is_waived(*it));
         let (members, gone) = (self.log().members(), &self.standing.gone_for_good);
-        let reinstated = members.demoted.filter(|_| !members.has_majority(|it| !gone.contains(&it.node)));
+        let reinstated = members.demoted.filter(|demoted| {
+            !members
+                .has_majority(|it| !gone.contains(&it.node) && self.standing.release != Some((it, *demoted)))
+        });
         if self.raft.mut_store().reinstate(reinstated) {
             if reinstated.is_some() {
-                rare!("node: an operator's word made a demoted voter count");
+                match self.standing.release {
+                    Some(_) => rare!("node: a release made a demoted voter count"),
+                    None => rare!("node: an operator's word made a demoted voter count"),
+                }
                 // The others have restarted without telling the demoted voter, so it may hold votes that they have forgotten.
                 self.stand_down(host);
             }
@@ -286,7 +315,10 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        let mut recovery_response = Box::new(self.recovery_response());
+        if self.standing.release.take_if(|(releaser, _)| releaser.node == from.node).is_some() {
+            self.review_reinstatement(host);
+        }
+        let mut recovery_response = Box::new(self.recovery_response(host));
         if self.may_yet_be_doubted(host) {
             recovery_response.disk = DiskState::DoubtedUnlessSound;
         }
@@ -414,14 +446,14 @@ impl Consensus {
     }
 
     fn try_to_conclude(&mut self, host: &mut impl Host) {
-        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response());
+        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response(host));
         // A peer in another group may be the only one to know that this disk has gone back.
         let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
         let Some(mut inquiry) = self.standing.inquiry.take() else { return };
         inquiry.follow_map(me, host.placement().committed_voters());
         inquiry.hear(me, inquiry.nonce, own);
         let (is_enough, has_a_doubt, rests_on_a_word) = self.judge(host, &inquiry, |hearing, outlook| {
-            let has_a_doubt = outlook.disk == OwnDisk::Doubted || hearing.has_heard_a_doubted_voter();
+            let has_a_doubt = outlook.disk == OwnDisk::Doubted || hearing.needs_second_round();
             (is_checked && hearing.is_enough(outlook), has_a_doubt, hearing.rests_on_a_word(outlook))
         });
         if !is_enough {

@@ -41,10 +41,21 @@ pub type WholeVersions = BTreeMap<NodeId, DiskVersion>;
 /// It takes cluster version 2, and is stored after the [`WholeVersions`] unless it is empty.
 pub type CaughtUp = BTreeMap<NodeId, BTreeMap<GroupId, DiskVersion>>;
 
+/// The groups in which the node has released a demoted voter, and has not caught up since. It takes cluster version 4, and is
+/// stored last unless it is empty.
+pub type Released = BTreeSet<GroupId>;
+
 impl TrustRecord {
-    /// `timeline` is the latest that the node has heard of. It is stored last, unless there is none.
-    pub fn encode(&self, whole: &WholeVersions, caught_up: &CaughtUp, timeline: TimelineId) -> Vec<u8> {
+    /// `timeline` is the latest that the node has heard of. It is stored after the [`CaughtUp`], unless there is none.
+    pub fn encode(
+        &self,
+        whole: &WholeVersions,
+        caught_up: &CaughtUp,
+        timeline: TimelineId,
+        released: &Released,
+    ) -> Vec<u8> {
         match (whole.is_empty(), caught_up.is_empty(), timeline == TimelineId::NONE) {
+            _ if !released.is_empty() => codec::encode(&(self, whole, caught_up, timeline, released)),
             (true, true, true) => codec::encode(self),
             (false, true, true) => codec::encode(&(self, whole)),
             (_, false, true) => codec::encode(&(self, whole, caught_up)),
@@ -52,15 +63,14 @@ impl TrustRecord {
         }
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Result<(Self, WholeVersions, CaughtUp, TimelineId), codec::Malformed> {
+    pub fn decode(
+        mut bytes: &[u8],
+    ) -> Result<(Self, WholeVersions, CaughtUp, TimelineId, Released), codec::Malformed> {
         let record = codec::take(&mut bytes)?;
         let whole = if bytes.is_empty() { WholeVersions::new() } else { codec::take(&mut bytes)? };
         let caught_up = if bytes.is_empty() { CaughtUp::new() } else { codec::take(&mut bytes)? };
-        Ok((
-            record,
-            whole,
-            caught_up,
-            if bytes.is_empty() { TimelineId::NONE } else { codec::decode(bytes)? },
-        ))
+        let timeline = if bytes.is_empty() { TimelineId::NONE } else { codec::take(&mut bytes)? };
+        let released = if bytes.is_empty() { Released::new() } else { codec::decode(bytes)? };
+        Ok((record, whole, caught_up, timeline, released))
     }
 }

@@ -61,6 +61,8 @@ pub struct Limits {
     pub demotions_per_second: u64,
     /// A zone with fewer calls or watchers than these refuses no call for its watchers' lateness.
     pub brake: crate::brake::Thresholds,
+    /// A node moves no more writers than this to where the map wants them.
+    pub handovers_per_second: u64,
 }
 
 impl Default for Limits {
@@ -77,6 +79,7 @@ impl Default for Limits {
             // Two nodes then demote a third in all the zones of the largest world within a second.
             demotions_per_second: 10_240,
             brake: Default::default(),
+            handovers_per_second: 160,
         }
     }
 }

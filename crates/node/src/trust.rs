@@ -18,7 +18,7 @@ use zonedb_format::doubt::Doubt;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{DiskVersion, Versions};
-use zonedb_format::trust::{CaughtUp, TrustRecord, WholeVersions};
+use zonedb_format::trust::{CaughtUp, Released, TrustRecord, WholeVersions};
 use zonedb_model::{Moment, NodeId, TimelineId};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
@@ -32,6 +32,9 @@ pub struct Trust {
     caught_up: CaughtUp,
     /// The latest that the node has heard of. `node/roll_call.rs` says why it is stored.
     pub timeline: TimelineId,
+    released: Released,
+    /// This process has added to those groups, so catching up does not end its releases.
+    is_releasing: bool,
     /// The last version with which it has told its peers where it has caught up.
     announced: DiskVersion,
     pub check: Check,
@@ -84,12 +87,12 @@ pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
 
 impl Trust {
     pub fn restore(disk: &Recovered) -> Self {
-        let (mut record, heard_whole, caught_up, timeline) =
+        let (mut record, heard_whole, caught_up, timeline, released) =
             disk.trust.as_deref().and_then(|it| TrustRecord::decode(it).ok()).unwrap_or_default();
         record.adopted_at.take_if(|_| disk.is_copy);
         record.has_moved |= disk.is_copy;
         record.waived.clear();
-        Self { record, heard_whole, caught_up, timeline, ..Self::default() }
+        Self { record, heard_whole, caught_up, timeline, released, ..Self::default() }
     }
 
     fn adopted(disk: &Recovered, address: &str) -> Self {
@@ -182,6 +185,17 @@ impl Trust {
         self.caught_up.get(&node)?.get(&group).copied()
     }
 
+    /// Stores that the node, which is stopping, releases the demoted voters of these groups.
+    pub(crate) fn release(&mut self, groups: &[GroupId], writes: &mut Writes) {
+        self.released.extend(groups);
+        self.is_releasing = true;
+        self.store(writes);
+    }
+
+    pub(crate) fn has_released(&self, group: GroupId) -> bool {
+        self.released.contains(&group)
+    }
+
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         self.caught_up.clone_from(&earlier.caught_up);
         self.heard_whole.clone_from(&earlier.heard_whole);
@@ -269,7 +283,7 @@ impl Trust {
         // A nearly full disk falls behind, so it is the witness that matters. It stores the versions of others, but does not
         // raise its own. So no log grows while all are nearly full.
         let is_due = now >= self.store_at && (!writes.is_cramped || self.has_news);
-        if is_counting && !is_due {
+        if is_counting && !is_due && self.released.is_empty() {
             return;
         }
         let (mut any, mut all) = (false, true);
@@ -279,6 +293,9 @@ impl Trust {
             (any, all) = (any || log.has_started, all && log.has_started);
             self.check.has_doubted |= log.is_doubted;
             is_whole &= log.is_sound;
+            if log.is_sound && !self.is_releasing && self.released.remove(&log.group) {
+                (self.store_at, self.has_news) = (now, true);
+            }
         }
         let begins = any && !is_counting;
         if !self.is_stored(writes) || !is_due && !begins {
@@ -322,6 +339,8 @@ impl Trust {
     }
 
     pub fn transcribe(&self) -> DiskOp {
-        DiskOp::Trust(self.record.encode(&self.heard_whole, &self.caught_up, self.timeline).into())
+        DiskOp::Trust(
+            self.record.encode(&self.heard_whole, &self.caught_up, self.timeline, &self.released).into(),
+        )
     }
 }

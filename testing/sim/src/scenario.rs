@@ -683,6 +683,7 @@ fn limits(dice: &mut Dice) -> Limits {
     Limits {
         feed_snapshots_waiting: if limits.piece_bytes == 3_000 { 1 } else { usual.feed_snapshots_waiting },
         demotions_per_second: if limits.piece_bytes == 300 { 2 } else { usual.demotions_per_second },
+        handovers_per_second: if limits.piece_bytes == 300 { 4 } else { usual.handovers_per_second },
         ..limits
     }
 }

@@ -33,7 +33,8 @@ impl Group {
                 // Any other replica forgets nothing by a restart, and so could only do less after it.
                 let is_floored = me.floor.is_some_and(|floor| floor > me.end);
                 let has_unsynced = me.role == Role::Leader && state.reign(me.term).synced < me.end.index;
-                let forgets = me.knows_successor && self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
+                let forgets =
+                    me.is_releasing || me.knows_successor && self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
                 steps.extend((is_floored || has_unsynced || forgets).then_some(Step::Restart { who }));
                 steps.extend((is_floored && me.hearing.is_none()).then_some(Step::InquireAgain { who }));
             }
@@ -157,6 +158,7 @@ impl Group {
     pub fn restart(&self, state: &mut State, who: Who) {
         let mut me = state.replicas[who].clone();
         me.knows_successor &= who == self.successor() || !self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
+        (me.is_releasing, me.holds_release) = (false, false);
         if me.role == Role::Leader {
             let reign = state.reign(me.term);
             me.end = reign.at(reign.synced);
@@ -178,6 +180,9 @@ impl Group {
                 state.unmended &= !(1 << who | 1 << self.replica_of(state, who));
             }
             state.replicas[who].is_doubted &= floor.is_none_or(|floor| end < floor);
+            let keeps_release = |floor| end < floor && !self.bounds.has(Flaw::ForgetsReleaseBelowFloor);
+            let me = &mut state.replicas[who];
+            me.has_released &= me.is_releasing || floor.is_none_or(keeps_release) && !me.is_vouched_for;
             state.replicas[who].is_vouched_for &= floor.is_some_and(|floor| end < floor);
             // It will never be below that again, so states that differ only in it are one.
             if floor.is_some_and(|floor| state.holds(end, floor) && state.holds(state.committed(), floor)) {
@@ -195,10 +200,15 @@ impl Group {
         listener: Who,
         forgets: bool,
     ) -> RecoveryResponse {
-        let Replica { term, end, floor, is_doubted, is_vouched_for, .. } = state.replicas[witness];
+        let Replica { term, end, floor, is_doubted, is_vouched_for, has_released, .. } =
+            state.replicas[witness];
         let is_proven = |floor| end >= floor || is_vouched_for || self.bounds.has(Flaw::SoundBelowFloor);
-        let is_sound = self.bounds.doubts && floor.is_some_and(is_proven) && !is_doubted;
-        let disk = if is_doubted { DiskState::DoubtedUnlessSound } else { DiskState::Undoubted };
+        let is_sound = self.bounds.doubts && floor.is_some_and(is_proven) && !is_doubted && !has_released;
+        let disk = match is_doubted {
+            true => DiskState::DoubtedUnlessSound,
+            false if has_released => DiskState::HasReleased,
+            false => DiskState::Undoubted,
+        };
         let mut recovery_response = RecoveryResponse {
             term: term.into(),
             end: end.into(),
@@ -261,6 +271,9 @@ impl Group {
             self.teach(state, me);
         }
         self.exchange_crash_vectors(state, me, witness);
+        if witness != me {
+            self.end_release(state, me, witness);
+        }
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
         let recovery_response = self.recovery_response(state, witness, mine, forgets);
@@ -278,7 +291,7 @@ impl Group {
         let is_doubted = state.replicas[me].is_doubted;
         let (is_enough, is_vouched_for) = self.judge(&hearing, mine, mapped, is_doubted, waives);
         if is_enough
-            && (is_doubted || hearing.has_heard_a_doubted_voter())
+            && (is_doubted || hearing.needs_second_round())
             && !bounds.has(Flaw::NoSecondRound)
             && hearing.begin_second_round(group_member(mine))
         {
@@ -293,6 +306,17 @@ impl Group {
             state.replicas[me].hearing = Some(Arc::new(hearing));
         }
         Some(())
+    }
+
+    /// An inquiry of the releaser ends its release. Whoever hears of its next process ignores the last one's.
+    fn end_release(&self, state: &mut State, listener: Who, witness: Who) {
+        let is_releaser = |who| state.releaser.map(Who::from) == Some(self.replica_of(state, who));
+        let has_restarted = |who| is_releaser(who) && !state.replicas[who].is_releasing;
+        let ends = is_releaser(listener) && !self.bounds.has(Flaw::KeepsRelease);
+        let [listener_is_later, witness_is_later] = [listener, witness].map(has_restarted);
+        state.replicas[witness].holds_release &= !ends;
+        state.replicas[witness].ignores_release |= listener_is_later;
+        state.replicas[listener].ignores_release |= witness_is_later;
     }
 
     /// Whether it has heard enough, and whether that rests on an operator's word.
@@ -335,7 +359,11 @@ impl Group {
         let skips_a_voter = bounds.has(Flaw::WordExcusesUnnamed)
             && disk == OwnDisk::VouchedFor
             && !hearing.sum().settled.could_go_on_with(is_unexcused);
+        let overlooks_a_release = bounds.has(Flaw::WordHidesRelease)
+            && disk == OwnDisk::VouchedFor
+            && hearing.has_heard_its_voters(&outlook);
         let is_enough = hearing.is_enough(&outlook) && !waits
+            || overlooks_a_release
             || trusts_a_majority
             || skips_a_voter
             || bounds.has(Flaw::NoHearing);

@@ -49,7 +49,6 @@ use zonedb_shard::Rows;
 const TICK: Duration = Duration::from_millis(50);
 
 const CATCH_UP_BYTES_PER_TICK: usize = 2 << 20;
-const HANDOVERS_PER_TICK: usize = 8;
 const APPLIES_PER_POLL: usize = 4000;
 const FEED_BYTES_PER_MICROSECOND: usize = 100;
 const FEED_BYTES_MAX: usize = 512 << 10;
@@ -435,8 +434,9 @@ impl Node {
         let now = node.now;
         self.tick_at = Moment(now.0 - now.0 % TICK.as_micros() as u64) + TICK;
         node.budgets.catch_up_bytes.set(CATCH_UP_BYTES_PER_TICK);
-        node.budgets.handovers = HANDOVERS_PER_TICK;
         let last_tick = std::mem::replace(&mut self.last_tick, now);
+        node.budgets.handovers =
+            refill(node.budgets.handovers, node.config.limits.handovers_per_second, last_tick, now);
         node.budgets.demotions =
             refill(node.budgets.demotions, node.config.limits.demotions_per_second, last_tick, now);
         node.writes.watch(now, last_tick);
@@ -483,7 +483,7 @@ impl Node {
 
     fn judge_health(&mut self) {
         let node = &mut self.context;
-        if !self.stopped && self.stopping.as_mut().is_some_and(|it| it.tick(node, &self.replicas)) {
+        if !self.stopped && self.stopping.as_mut().is_some_and(|it| it.tick(node, &mut self.replicas)) {
             self.stopped = true;
             node.trust.store_news(&mut node.writes);
         }
