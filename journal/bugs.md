@@ -329,7 +329,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-7](bugs/desk-7-edited-shared-file-fires-timers-again.md) | Sharing a moved world's file without one row fires the other rows' timers again | fixed |
 | [frames-1](bugs/frames-1-nearest-k-keeps-a-stale-rim.md) | A nearest K shows the wrong row, or stops its gateway, once a neighbour has come and gone | fixed |
 | [frames-2](bugs/frames-2-nearest-k-counts-rows-in-rooms.md) | A nearest K around a point far west of the world counts the rows that go into rooms | fixed |
-| [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | open |
+| [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | partly fixed |
 | [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | partly fixed |
 | [quill-1](bugs/quill-1-log-omits-a-timeline.md) | `log --from` silently omitted a timeline that began during a zone's outage | fixed |
 | [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | partly fixed |

@@ -107,6 +107,26 @@ The model finds a lost entry if A stores nothing, if A forgets the release befor
 
 The simulator also draws the budget of hand-overs small, in the seeds that have few demotions.
 
+## What release 0.5 gave up, and what could be won back
+
+| Promise of release 0.4 | Now |
+|---|---|
+| Only a named node out of reach can misorder zones | A restart without a machine still can, but [only by a wall clock's slip](bugs/k-clock-order.md), and no longer by the logical clock's whole lead |
+| No clone answers for another's clock | Won back, unless the clones advertise one host. The name of a clock now includes the host of its node's address. A machine whose nodes advertise different hosts loses [the shortcut](acknowledgements.md), which was not measured. A new test covers the name, and no real clones were tried |
+| Every transaction's time is within 10 s | Not won back: see the first pair below |
+| Half of a group that is paused is within the fault model, and so are clocks that boot ahead | These were open bugs then too. [hooks-9](bugs/hooks-9-after-a-machines-clock-was-far-ahead-for.md#what-is-left) has both pairs of histories |
+| Three cases lose calls, and not four | Not won back: see the other pairs below |
+
+Each pair gives the running nodes the same disks, clocks and packets. No code was tried for these.
+
+| One ordinary fault, which must heal | Breaks the older promise if the node goes on |
+|---|---|
+| C is down, and B's clock steps ahead by mistake. A commits a call that reads no time | C is down. A and B are paused with their clocks, and B's is then corrected. A logs that call with its old time |
+| C is demoted and dead. B is down for a while and returns, and A reboots | B is given up for good, and A and C commit. C dies, A's disk goes back, and B starts on its old folder |
+| C is demoted and dead. A reboots, while B is frozen and then wakes | A clone of B starts on A's word and commits with it. A's disk goes back, and the frozen B wakes |
+
+Only C could tell the last two apart, and waiting for it is what stopped release 0.4. A [release](#a-stopping-voter-releases-a-stalled-one) removes one reason to use `--for-good`.
+
 ## Evidence
 
 The model's places 42 and up, in `crates/consensus/tests/membership/main.rs`, are new. [x-model-bounds](bugs/x-model-bounds.md) says which have run to their end.

@@ -41,9 +41,14 @@ pub type WholeVersions = BTreeMap<NodeId, DiskVersion>;
 /// It takes cluster version 2, and is stored after the [`WholeVersions`] unless it is empty.
 pub type CaughtUp = BTreeMap<NodeId, BTreeMap<GroupId, DiskVersion>>;
 
-/// The groups in which the node has released a demoted voter, and has not caught up since. It takes cluster version 4, and is
-/// stored last unless it is empty.
-pub type Released = BTreeSet<GroupId>;
+/// What a start needs to know of the node's last run. It takes cluster version 4, and is stored last unless it is the default.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastRun {
+    /// The groups in which the node has released a demoted voter, and has not caught up since.
+    pub released: BTreeSet<GroupId>,
+    /// By how many microseconds the logical clock was ahead of the node's confirmed wall clock.
+    pub clock_lead: u64,
+}
 
 impl TrustRecord {
     /// `timeline` is the latest that the node has heard of. It is stored after the [`CaughtUp`], unless there is none.
@@ -52,10 +57,12 @@ impl TrustRecord {
         whole: &WholeVersions,
         caught_up: &CaughtUp,
         timeline: TimelineId,
-        released: &Released,
+        last_run: &LastRun,
     ) -> Vec<u8> {
         match (whole.is_empty(), caught_up.is_empty(), timeline == TimelineId::NONE) {
-            _ if !released.is_empty() => codec::encode(&(self, whole, caught_up, timeline, released)),
+            _ if *last_run != LastRun::default() => {
+                codec::encode(&(self, whole, caught_up, timeline, last_run))
+            }
             (true, true, true) => codec::encode(self),
             (false, true, true) => codec::encode(&(self, whole)),
             (_, false, true) => codec::encode(&(self, whole, caught_up)),
@@ -65,12 +72,12 @@ impl TrustRecord {
 
     pub fn decode(
         mut bytes: &[u8],
-    ) -> Result<(Self, WholeVersions, CaughtUp, TimelineId, Released), codec::Malformed> {
+    ) -> Result<(Self, WholeVersions, CaughtUp, TimelineId, LastRun), codec::Malformed> {
         let record = codec::take(&mut bytes)?;
         let whole = if bytes.is_empty() { WholeVersions::new() } else { codec::take(&mut bytes)? };
         let caught_up = if bytes.is_empty() { CaughtUp::new() } else { codec::take(&mut bytes)? };
         let timeline = if bytes.is_empty() { TimelineId::NONE } else { codec::take(&mut bytes)? };
-        let released = if bytes.is_empty() { Released::new() } else { codec::decode(bytes)? };
-        Ok((record, whole, caught_up, timeline, released))
+        let last_run = if bytes.is_empty() { LastRun::default() } else { codec::decode(bytes)? };
+        Ok((record, whole, caught_up, timeline, last_run))
     }
 }

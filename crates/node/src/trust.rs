@@ -18,7 +18,7 @@ use zonedb_format::doubt::Doubt;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{DiskVersion, Versions};
-use zonedb_format::trust::{CaughtUp, Released, TrustRecord, WholeVersions};
+use zonedb_format::trust::{CaughtUp, LastRun, TrustRecord, WholeVersions};
 use zonedb_model::{Moment, NodeId, TimelineId};
 
 const STORE_EVERY: Duration = Duration::from_secs(1);
@@ -32,8 +32,8 @@ pub struct Trust {
     caught_up: CaughtUp,
     /// The latest that the node has heard of. `node/roll_call.rs` says why it is stored.
     pub timeline: TimelineId,
-    released: Released,
-    /// This process has added to those groups, so catching up does not end its releases.
+    pub last_run: LastRun,
+    /// This process has released voters, so catching up does not end its releases.
     is_releasing: bool,
     /// The last version with which it has told its peers where it has caught up.
     announced: DiskVersion,
@@ -87,12 +87,12 @@ pub fn adopt_with_all(disk: &Recovered, address: &str) -> DiskOp {
 
 impl Trust {
     pub fn restore(disk: &Recovered) -> Self {
-        let (mut record, heard_whole, caught_up, timeline, released) =
+        let (mut record, heard_whole, caught_up, timeline, last_run) =
             disk.trust.as_deref().and_then(|it| TrustRecord::decode(it).ok()).unwrap_or_default();
         record.adopted_at.take_if(|_| disk.is_copy);
         record.has_moved |= disk.is_copy;
         record.waived.clear();
-        Self { record, heard_whole, caught_up, timeline, released, ..Self::default() }
+        Self { record, heard_whole, caught_up, timeline, last_run, ..Self::default() }
     }
 
     fn adopted(disk: &Recovered, address: &str) -> Self {
@@ -187,13 +187,13 @@ impl Trust {
 
     /// Stores that the node, which is stopping, releases the demoted voters of these groups.
     pub(crate) fn release(&mut self, groups: &[GroupId], writes: &mut Writes) {
-        self.released.extend(groups);
+        self.last_run.released.extend(groups);
         self.is_releasing = true;
         self.store(writes);
     }
 
     pub(crate) fn has_released(&self, group: GroupId) -> bool {
-        self.released.contains(&group)
+        self.last_run.released.contains(&group)
     }
 
     pub(crate) fn inherit(&mut self, earlier: &Self) {
@@ -283,7 +283,7 @@ impl Trust {
         // A nearly full disk falls behind, so it is the witness that matters. It stores the versions of others, but does not
         // raise its own. So no log grows while all are nearly full.
         let is_due = now >= self.store_at && (!writes.is_cramped || self.has_news);
-        if is_counting && !is_due && self.released.is_empty() {
+        if is_counting && !is_due && self.last_run.released.is_empty() {
             return;
         }
         let (mut any, mut all) = (false, true);
@@ -293,7 +293,7 @@ impl Trust {
             (any, all) = (any || log.has_started, all && log.has_started);
             self.check.has_doubted |= log.is_doubted;
             is_whole &= log.is_sound;
-            if log.is_sound && !self.is_releasing && self.released.remove(&log.group) {
+            if log.is_sound && !self.is_releasing && self.last_run.released.remove(&log.group) {
                 (self.store_at, self.has_news) = (now, true);
             }
         }
@@ -340,7 +340,7 @@ impl Trust {
 
     pub fn transcribe(&self) -> DiskOp {
         DiskOp::Trust(
-            self.record.encode(&self.heard_whole, &self.caught_up, self.timeline, &self.released).into(),
+            self.record.encode(&self.heard_whole, &self.caught_up, self.timeline, &self.last_run).into(),
         )
     }
 }

@@ -4,6 +4,7 @@
 //! The wide bounds take some minutes on all cores, and several GiB:
 //! `WIDE_BOUNDS=all cargo test --release -p zonedb-consensus --test membership holds -- --nocapture`
 //! `WIDE_BOUNDS=7,29` runs just those places in their list, which begins at 1. `MODEL_THREADS=2` leaves the other cores alone.
+//! `MODEL_SECONDS=600` gives a search up after that long, and prints how many states it has seen.
 
 mod bounds;
 mod model;
@@ -20,6 +21,7 @@ use rosters::group_member;
 use stateright::{Checker, HasDiscoveries, Model};
 use std::collections::BTreeSet;
 use std::num::NonZero;
+use std::time::{Duration, Instant};
 use zonedb_format::members::{Members, Swap};
 
 #[global_allocator]
@@ -153,6 +155,9 @@ const RELEASE: Bounds = Bounds {
 const RELEASE_AND_A_FALSE_NAME: Bounds = Bounds { false_word: Some(&[1]), restarts: 0, ..RELEASE };
 
 const SHORT: &[Bounds] = &[
+    RELEASE,
+    RELEASE_AND_A_FALSE_NAME,
+    FOUR_IN_A_SWAP,
     FALSE_NAME,
     FALSE_ADOPTION,
     FALSE_NAME_OF_FIVE,
@@ -269,11 +274,21 @@ const WIDE: &[Bounds] = &[
     Bounds { begins: std::convert::identity, changes: 1, forgets_commits: true, restarts: 1, ..RELEASE },
 ];
 
+fn time_limit() -> Option<Duration> {
+    std::env::var("MODEL_SECONDS").ok().map(|it| Duration::from_secs(it.parse().unwrap()))
+}
+
 fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<Group> {
-    Group::new(bounds).checker().threads(threads).finish_when(until).spawn_dfs().join()
+    let checker = Group::new(bounds).checker().threads(threads).finish_when(until);
+    let checker = match time_limit() {
+        Some(limit) => checker.timeout(limit),
+        None => checker,
+    };
+    checker.spawn_dfs().join()
 }
 
 #[test]
+#[allow(clippy::disallowed_methods, reason = "it times a search, and no core")]
 fn the_rule_holds() {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let threads = std::env::var("MODEL_THREADS").map_or(cores, |it| it.parse().unwrap());
@@ -283,9 +298,11 @@ fn the_rule_holds() {
         Err(_) => SHORT.to_vec(),
     };
     for bounds in chosen {
+        let began = Instant::now();
         let checker = check(bounds, threads, HasDiscoveries::AnyFailures);
         println!("{} states: {bounds:?}", checker.unique_state_count());
         checker.assert_properties();
+        assert!(time_limit().is_none_or(|limit| began.elapsed() < limit), "the search has not ended");
     }
 }
 

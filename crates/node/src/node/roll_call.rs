@@ -28,6 +28,7 @@ use zonedb_format::backup::TimelineStart;
 use zonedb_format::fencing::Incarnation;
 use zonedb_format::replica::GroupId;
 use zonedb_format::replication::{ClockMessage, Item, Reading, RollEntry};
+use zonedb_format::versions::ClusterVersion;
 use zonedb_model::planted::Bug;
 use zonedb_model::{FastMap, Moment, NodeId, Stamp, TimelineId, rare};
 
@@ -226,6 +227,7 @@ impl ClockSeeker<'_> {
     /// At every tick.
     pub(super) fn seek_clock(&mut self) {
         self.store_timeline();
+        self.note_lead();
         if self.context.peers.clock.timeline().is_some() && self.replicas.iter().next().is_none() {
             self.context.peers.clock.stop();
             self.begin_afresh();
@@ -238,7 +240,8 @@ impl ClockSeeker<'_> {
         if is_proposed && !starts_through(self.replicas, timeline).is_empty() {
             rare!("node: the logical clock was started");
             tracing::info!(%timeline, "starting the logical clock");
-            return self.run_clock(Reading { timeline, stamp: Stamp(self.context.wall.0) });
+            let stamp = Stamp(self.context.wall.0.saturating_add(self.context.trust.last_run.clock_lead));
+            return self.run_clock(Reading { timeline, stamp });
         }
         if self.roll_call.call.as_ref().map(|call| call.term) != term {
             self.roll_call.call = term.map(|term| Call::new(term, self.context.now));
@@ -249,6 +252,16 @@ impl ClockSeeker<'_> {
             self.end_round();
         } else {
             self.ask_the_next_holder();
+        }
+    }
+
+    /// A new clock goes on with the old one's lead over the wall clock, since an absent node may have later stamps than any log here.
+    fn note_lead(&mut self) {
+        let node = &mut *self.context;
+        if let Some((reading, wall)) = node.peers.clock.read(node.now).zip(node.time.confirmed())
+            && node.map().cluster_version >= ClusterVersion::FOURTH
+        {
+            node.trust.last_run.clock_lead = reading.stamp.0.saturating_sub(wall.0);
         }
     }
 

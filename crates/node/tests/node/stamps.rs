@@ -251,6 +251,36 @@ fn after_all_have_restarted_every_zone_waits_for_a_majority_of_each_or_for_the_o
     assert!(after[0].is_some() && after != before && after.iter().all(|it| *it == after[0]), "{after:?}");
 }
 
+/// A node has the last transaction of a quiet world, and is away when the others restart with their wall clocks behind by `lag`.
+fn assert_order_after_a_restart_without_a_node(lag: u64) {
+    let mut rig = unreplicated();
+    let ((zone, _), (other, absent)) = (outlying_zone(&mut rig, 0), outlying_zone(&mut rig, 1));
+    rig.run(ms(30_000));
+    let expulsion = write_in(&mut rig, other);
+    rig.hosts[absent].crash();
+    for node in rig.running() {
+        rig.hosts[node].clock_lag = ms(lag);
+        rig.restart(node);
+    }
+    rig.run(ms(500));
+    crate::old_disks::stop_waiting(&mut rig, absent);
+    let line = write_in(&mut rig, zone);
+    assert!(line > expulsion, "a later transaction has an earlier stamp: {line:?} after {expulsion:?}");
+}
+
+/// Bug k-clock-order.
+#[test]
+fn a_new_clock_keeps_the_lead_that_the_old_one_had_over_the_wall_clocks() {
+    assert_order_after_a_restart_without_a_node(0);
+}
+
+/// What is left of bug k-clock-order.
+#[test]
+#[should_panic(expected = "a later transaction has an earlier stamp")]
+fn a_new_clock_is_not_behind_the_old_one_if_the_wall_clocks_come_back_late() {
+    assert_order_after_a_restart_without_a_node(4000);
+}
+
 #[test]
 fn a_late_packet_brings_no_earlier_timeline_back() {
     let mut rig = unreplicated();

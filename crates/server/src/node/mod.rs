@@ -153,10 +153,11 @@ fn config(args: &Args, id: NodeId, address: String) -> Config {
     Config {
         id,
         id_is_given: args.id.is_some(),
+        clock_source: boot_id()
+            .and_then(|id| clock_source(&id, &gethostname::gethostname().to_string_lossy(), &address)),
         address,
         machine: args.machine.clone().unwrap_or_else(|| gethostname::gethostname().to_string_lossy().into()),
         kernel: args.machine.is_none().then(boot_id).flatten(),
-        clock_source: clock_source(),
         holds: match args.hosts {
             Hosts::All => Holds::Both,
             Hosts::Shards => Holds::Shards,
@@ -174,10 +175,11 @@ fn boot_id() -> Option<String> {
     std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok().map(|id| id.trim().into())
 }
 
-/// The host's name tells apart virtual machines that were resumed from one snapshot, and so have one boot id.
-fn clock_source() -> Option<ClockSource> {
-    let name = format!("{} {}", boot_id()?, gethostname::gethostname().display());
-    ClockSource::new(crc32fast::hash(name.as_bytes()))
+/// Virtual machines that were resumed from one snapshot have one boot id, and may have one name. Their addresses tell them apart.
+fn clock_source(boot_id: &str, host_name: &str, address: &str) -> Option<ClockSource> {
+    let is_loopback = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback());
+    let host = address.rsplit_once(':').filter(|_| !is_loopback).map_or("", |(host, _)| host);
+    ClockSource::new(crc32fast::hash(format!("{boot_id} {host_name} {host}").as_bytes()))
 }
 
 fn bind(address: SocketAddr, flag: &str) -> Result<TcpSocket> {
@@ -200,4 +202,17 @@ fn milliseconds(text: &str) -> Result<Duration> {
     let span = seconds(text)? / 1000;
     ensure!(span <= Duration::from_millis(50), "at most 50 is allowed");
     Ok(span)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clones_with_one_boot_id_and_one_name_do_not_answer_for_each_others_clocks() {
+        let at = |address| clock_source("boot", "image", address);
+        assert_ne!(at("10.0.0.1:7400"), at("10.0.0.2:7400"));
+        assert_eq!(at("10.0.0.1:7400"), at("10.0.0.1:7401"));
+        assert_eq!(at("127.0.0.1:7400"), at("127.0.0.2:7400"));
+    }
 }
