@@ -85,7 +85,16 @@ The third pair of histories above forbids both in general, because A's disk woul
 - Such a start takes two rounds of answers, because C may help to commit after it has answered, and before B has.
 - A replica that an operator vouches for assumes that a voter which is named or doubted may have released.
 
-The model finds a lost entry if A stores nothing, if A forgets the release before it has caught up, if B keeps it after A's inquiry, if there is one round, or without the last point.
+- The release carries the crash vector, and so do A's inquiries while it is marked.
+- If an operator's word stands in for B's answer in either round, A keeps its mark until the demotion has ended, or until a later start has heard B.
+
+The model finds a lost entry if A stores nothing, if A forgets the release before it has caught up, if B keeps it after A's inquiry, if there is one round, or without the fourth point.
+**We had not foreseen the last two points.** The rule without them passed its tests, the finder's script and 500 seeds, and then failed in the model's wide bounds:
+
+- A clone of B starts on A's word alone. The frozen original gets the release, and is elected by C, which knows of no clone. A term then has two leaders.
+- A starts with B named, though B runs, and forgets its release. B and C commit, and B's disk then goes back.
+
+Our first repair of each was too narrow, and failed again. The original can also take a release that was sent before the clone began, and A can hear B only in the second round, after C has answered.
 
 | Option | Why not |
 |---|---|

@@ -137,6 +137,7 @@ impl Consensus {
             is_doubted: self.provenance.doubt.is_some(),
             has_started: self.has_started(),
             is_sound: self.is_sound(),
+            has_outlived_release: crate::restart::has_outlived_release(self),
             group: self.group,
             replica: self.id,
             term: self.term(),
@@ -165,7 +166,7 @@ impl Consensus {
                 self.on_recovery_response(host, from, nonce, *recovery_response)
             }
             ReplicaMessage::VoteRequest { term, trial: true, end, life } if !self.has_started() => {
-                self.keep_trial(host, VoteRequest { from, term, trial: true, end, life })
+                self.role.keep_trial(host.now(), VoteRequest { from, term, trial: true, end, life })
             }
             _ if !self.has_started() => {}
             ReplicaMessage::Append { term, after, commit, records } => {
@@ -186,7 +187,7 @@ impl Consensus {
                 self.on_ballot(host, from, term, trial, granted)
             }
             ReplicaMessage::TakeOver { term } => self.on_take_over(host, term),
-            ReplicaMessage::Release { demoted } => self.on_release(host, from, demoted),
+            ReplicaMessage::Release { demoted } => crate::restart::take_release(self, host, from, demoted),
             ReplicaMessage::Tail { after, records, end } => self.on_tail(host, from, after, records, end),
             ReplicaMessage::Offer { .. }
             | ReplicaMessage::Fetch { .. }

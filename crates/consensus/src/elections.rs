@@ -84,13 +84,6 @@ impl Consensus {
         };
     }
 
-    /// A replica that is starting answers the last trial once it has started, so that the candidate need not try again.
-    pub(crate) fn keep_trial(&mut self, host: &impl View, request: VoteRequest) {
-        if let Role::Electing(election) = &mut self.role {
-            election.early_trial = Some((host.now(), request));
-        }
-    }
-
     pub(crate) fn tend_election(&mut self, host: &mut impl Host) {
         let now = host.now();
         let Role::Electing(election) = &mut self.role else { return };

@@ -2,7 +2,7 @@
 //!
 //! It stands apart from the replica so that `tests/membership` can model-check this very code.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use zonedb_format::members::{GroupMember, Members};
 use zonedb_format::replication::{DiskState, RecoveryResponse};
 use zonedb_model::NodeId;
@@ -14,6 +14,10 @@ pub struct Hearing {
     /// The highest of all that was heard.
     sum: RecoveryResponse,
     is_second_round: bool,
+    /// The witnesses whose last answer said that they have let another voter count the demoted one.
+    releasers: BTreeSet<GroupMember>,
+    /// The first round ended without a voter that may hold the listener's release.
+    has_skipped_a_holder: bool,
 }
 
 /// What a witness's answer is worth.
@@ -22,8 +26,6 @@ enum Credit {
     Doubted,
     /// Nothing speaks against its disk, and nothing has yet shown it to be current.
     Unproven,
-    /// The same, but it has let another voter count the demoted one.
-    HasReleased,
     Sound,
 }
 
@@ -87,10 +89,13 @@ impl Hearing {
         let credit = match recovery_response.is_sound {
             true => Credit::Sound,
             false if recovery_response.is_doubted() => Credit::Doubted,
-            false if recovery_response.disk == DiskState::HasReleased => Credit::HasReleased,
             false => Credit::Unproven,
         };
         self.heard.insert(witness, credit);
+        match recovery_response.disk {
+            DiskState::HasReleased => self.releasers.insert(witness),
+            _ => self.releasers.remove(&witness),
+        };
         let sum = &mut self.sum;
         sum.term = sum.term.max(recovery_response.term);
         let RecoveryResponse { end, settled, mut proposed, .. } = recovery_response;
@@ -127,6 +132,7 @@ impl Hearing {
     pub fn begin_second_round(&mut self, me: GroupMember) -> bool {
         let begins = !std::mem::replace(&mut self.is_second_round, true);
         if begins {
+            self.has_skipped_a_holder = self.releasers.contains(&me) && !self.has_heard_all_that_count();
             self.forget_all_but(me);
         }
         begins
@@ -139,7 +145,13 @@ impl Hearing {
 
     /// See [`Self::begin_second_round`]. After a release, the demoted voter may help to commit until the third has answered.
     pub fn needs_second_round(&self) -> bool {
-        self.has_heard_a_doubted_voter() || self.heard.values().any(|it| *it == Credit::HasReleased)
+        self.has_heard_a_doubted_voter() || !self.releasers.is_empty()
+    }
+
+    /// Whether they have answered in each round. No release of the listener's is then still held, or has been used unknown to it.
+    pub fn has_heard_all_that_count(&self) -> bool {
+        !self.has_skipped_a_holder
+            && self.memberships().flat_map(Members::counted).all(|it| self.has_heard(it))
     }
 
     /// A later process has taken over `node`, so it must be heard again. What the earlier one said still counts.
@@ -227,11 +239,12 @@ impl Hearing {
 
     /// The demoted voter, if another may have released it, and no sound witness can say what came of that.
     fn released_voter(&self, me: GroupMember, members: &Members) -> Option<GroupMember> {
-        let has_not_released = |it| matches!(self.heard.get(&it), Some(Credit::Unproven | Credit::Sound));
+        let has_not_released =
+            |it| self.has_heard(it) && !self.is_doubted(it) && !self.releasers.contains(&it);
         members.demoted.filter(|_| {
             members.seats() == 3
                 && !members.counted().all(has_not_released)
-                && !members.counted().all(|it| it == me || self.is_sound(it))
+                && !members.counted().all(|it| it == me || self.is_sound(it) && has_not_released(it))
         })
     }
 

@@ -33,7 +33,7 @@
 //! no old disk can bring it back. No word stands in for a doubted replica's witnesses.
 //!
 //! A voter of three that stops beside a demoted one that may only be stalling *releases* it: the third may count that voter until
-//! the first inquires. The first stores that beforehand, and until it has caught up its answers excuse no demoted voter.
+//! the first inquires. The first stores that beforehand, and until it has inquired and caught up its answers excuse no demoted voter.
 //!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
@@ -77,6 +77,8 @@ pub struct Standing {
     gone_for_good: Vec<NodeId>,
     /// The voter that has released a demoted one, and that one.
     release: Option<(GroupMember, GroupMember)>,
+    /// Every voter that counts has answered the inquiry that it last concluded.
+    has_heard_all: bool,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
@@ -110,6 +112,7 @@ impl Standing {
             rests_on_a_word: false,
             gone_for_good: Vec::new(),
             release: None,
+            has_heard_all: false,
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -175,7 +178,7 @@ impl Consensus {
             end: log.end(),
             settled,
             proposed,
-            is_sound: self.is_sound() && !host.has_released(),
+            is_sound: self.is_sound(),
             disk,
         }
     }
@@ -232,21 +235,6 @@ impl Consensus {
         self.standing.gone_for_good = union(std::mem::take(&mut self.standing.gone_for_good), lost.into());
     }
 
-    /// Lets the other voter that counts count the demoted one. The node must have stored that it does so.
-    pub fn release(&self, host: &mut impl Host) {
-        let members = self.log().members();
-        let Some(demoted) = members.demoted else { return };
-        for voter in members.counted().filter(|it| it.replica != self.id) {
-            self.tell(host, voter, ReplicaMessage::Release { demoted });
-        }
-    }
-
-    pub(crate) fn on_release(&mut self, host: &mut impl Host, from: GroupMember, demoted: GroupMember) {
-        self.standing.release = Some((from, demoted));
-        self.review_reinstatement(host);
-        host.emit(Output::Rouse);
-    }
-
     /// Counts the demoted voter again, for as long as the voters that are gone for good, or one that has released it, leave no
     /// majority without it.
     ///
@@ -284,6 +272,7 @@ impl Consensus {
     /// A later process has taken over `other`, and may lack what the earlier one had. So no answer, acknowledgement or ballot
     /// of that one counts any longer.
     pub fn forget_word_of(&mut self, other: NodeId) {
+        self.standing.release.take_if(|(releaser, _)| releaser.node == other);
         if let Some(inquiry) = &mut self.standing.inquiry {
             inquiry.hearing.forget(other);
         }
@@ -315,7 +304,8 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        if self.standing.release.take_if(|(releaser, _)| releaser.node == from.node).is_some() {
+        self.standing.release.take_if(|(releaser, _)| releaser.node == from.node);
+        if self.has_started() {
             self.review_reinstatement(host);
         }
         let mut recovery_response = Box::new(self.recovery_response(host));
@@ -395,7 +385,10 @@ impl Consensus {
         for witness in witnesses {
             host.watch(witness.node);
             if host.is_up(witness.node) || host.has_stopped(witness.node) {
-                self.tell(host, witness, ReplicaMessage::Inquiry { nonce, life, doubt });
+                // The demoted voter must learn whether the process that holds a release has been superseded.
+                let (message, needs_crash_vector) =
+                    (ReplicaMessage::Inquiry { nonce, life, doubt }, host.has_released());
+                host.emit(Output::Send { to: witness, message, needs_crash_vector, is_urgent: true });
             }
         }
     }
@@ -463,6 +456,7 @@ impl Consensus {
             self.inquire(host);
         } else {
             self.standing.rests_on_a_word = rests_on_a_word;
+            self.standing.has_heard_all = inquiry.hearing.has_heard_all_that_count();
             if rests_on_a_word {
                 rare!("node: an operator's word ended a wait for a doubted voter");
             }
@@ -562,6 +556,27 @@ impl Consensus {
     }
 }
 
+/// `from` is stopping, and lets this replica count the demoted voter.
+pub(crate) fn take_release(
+    consensus: &mut Consensus,
+    host: &mut impl Host,
+    from: GroupMember,
+    demoted: GroupMember,
+) {
+    consensus.standing.release = Some((from, demoted));
+    consensus.review_reinstatement(host);
+    host.emit(Output::Rouse);
+}
+
+/// Whether a release by an earlier process no longer matters. If an operator's word has stood in for the third voter's
+/// answer, that voter may still hold it, and so it matters for as long as the demotion lasts.
+pub(crate) fn has_outlived_release(consensus: &Consensus) -> bool {
+    let log = consensus.log();
+    let has_demotion_ended =
+        || log.members().demoted.or(log.settled_members().demoted).is_none() && consensus.is_level();
+    consensus.is_sound() && (consensus.standing.has_heard_all || has_demotion_ended())
+}
+
 /// A wait that no word can end comes first. Otherwise the operator must learn of every disk to write off.
 fn join(first: StallCause, second: StallCause) -> StallCause {
     let [may_end_first, may_end_second] = [&first, &second].map(|it| it.nodes_to_write_off().is_some());
@@ -586,6 +601,8 @@ pub(crate) fn needs_crash_vector(log: &Log, replica_message: &ReplicaMessage) ->
     match replica_message {
         // The asker may have lost its disk.
         ReplicaMessage::RecoveryResponse { .. } => true,
+        // The receiver may have been superseded, and the demoted voter does not know that.
+        ReplicaMessage::Release { .. } => true,
         // The receiver may become a voter by this membership.
         ReplicaMessage::Piece(_) => true,
         ReplicaMessage::Append { records, .. } | ReplicaMessage::Tail { records, .. } => {

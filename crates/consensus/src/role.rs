@@ -63,6 +63,13 @@ pub struct Handover {
 }
 
 impl Role {
+    /// A replica that is starting answers the last trial once it has started, so that the candidate need not try again.
+    pub fn keep_trial(&mut self, now: Moment, request: VoteRequest) {
+        if let Self::Electing(election) = self {
+            election.early_trial = Some((now, request));
+        }
+    }
+
     #[inline]
     pub fn leading(&self) -> Option<&Leading> {
         if let Self::Leading(leading) = self { Some(leading) } else { None }

@@ -293,7 +293,7 @@ impl Trust {
             (any, all) = (any || log.has_started, all && log.has_started);
             self.check.has_doubted |= log.is_doubted;
             is_whole &= log.is_sound;
-            if log.is_sound && !self.is_releasing && self.last_run.released.remove(&log.group) {
+            if log.has_outlived_release && !self.is_releasing && self.last_run.released.remove(&log.group) {
                 (self.store_at, self.has_news) = (now, true);
             }
         }

@@ -132,6 +132,11 @@ pub enum Flaw {
     KeepsRelease,
     /// A replica that is vouched for takes it that a voter which it has not heard has released nobody.
     WordHidesRelease,
+    /// A voter forgets its release though an operator's word has stood in for the third voter's answer.
+    WordEndsRelease,
+    NoVectorWithRelease,
+    /// The demoted voter learns of no successor from the inquiry of one that has released it.
+    NoVectorWithInquiry,
 }
 
 impl Bounds {

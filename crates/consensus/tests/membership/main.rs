@@ -21,7 +21,7 @@ use rosters::group_member;
 use stateright::{Checker, HasDiscoveries, Model};
 use std::collections::BTreeSet;
 use std::num::NonZero;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use zonedb_format::members::{Members, Swap};
 
 #[global_allocator]
@@ -154,6 +154,9 @@ const RELEASE: Bounds = Bounds {
 };
 const RELEASE_AND_A_FALSE_NAME: Bounds = Bounds { false_word: Some(&[1]), restarts: 0, ..RELEASE };
 
+const RELEASE_AND_A_CLONE: Bounds = Bounds { fragile: None, twins: true, restarts: 1, ..RELEASE };
+const RELEASE_AND_A_WAIVER: Bounds = Bounds { waivers: true, restarts: 1, ..RELEASE };
+
 const SHORT: &[Bounds] = &[
     RELEASE,
     RELEASE_AND_A_FALSE_NAME,
@@ -269,9 +272,11 @@ const WIDE: &[Bounds] = &[
     Bounds { changes: 2, restarts: 1, ..RELEASE },
     Bounds { fragile: None, losses: 2, restarts: 1, ..RELEASE },
     Bounds { false_word: Some(&[]), fragile: None, losses: 2, restarts: 1, ..RELEASE },
-    Bounds { fragile: None, twins: true, restarts: 1, ..RELEASE },
-    Bounds { fragile: None, waivers: true, restarts: 1, ..RELEASE },
+    RELEASE_AND_A_CLONE,
+    RELEASE_AND_A_WAIVER,
     Bounds { begins: std::convert::identity, changes: 1, forgets_commits: true, restarts: 1, ..RELEASE },
+    Bounds { changes: 2, ..RELEASE_AND_A_WAIVER },
+    Bounds { reinstates: true, ..RELEASE_AND_A_WAIVER },
 ];
 
 fn time_limit() -> Option<Duration> {
@@ -288,7 +293,7 @@ fn check(bounds: Bounds, threads: usize, until: HasDiscoveries) -> impl Checker<
 }
 
 #[test]
-#[allow(clippy::disallowed_methods, reason = "it times a search, and no core")]
+#[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it times a search, and no core")]
 fn the_rule_holds() {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let threads = std::env::var("MODEL_THREADS").map_or(cores, |it| it.parse().unwrap());
@@ -298,7 +303,7 @@ fn the_rule_holds() {
         Err(_) => SHORT.to_vec(),
     };
     for bounds in chosen {
-        let began = Instant::now();
+        let began = std::time::Instant::now();
         let checker = check(bounds, threads, HasDiscoveries::AnyFailures);
         println!("{} states: {bounds:?}", checker.unique_state_count());
         checker.assert_properties();
@@ -372,6 +377,9 @@ fn it_finds_a_release_that_ends_too_soon_or_too_late() {
     finds(Flaw::KeepsRelease, RELEASE, NOTHING_LOST);
     finds(Flaw::NoSecondRound, RELEASE, NOTHING_LOST);
     finds(Flaw::WordHidesRelease, RELEASE_AND_A_FALSE_NAME, NOTHING_LOST);
+    finds(Flaw::WordEndsRelease, RELEASE_AND_A_WAIVER, NOTHING_LOST);
+    finds(Flaw::NoVectorWithRelease, RELEASE_AND_A_CLONE, ONE_LEADER);
+    finds(Flaw::NoVectorWithInquiry, RELEASE_AND_A_CLONE, ONE_LEADER);
 }
 
 /// Bug quorum-2.

@@ -400,6 +400,7 @@ impl Model for Group {
             reinstating: 0,
             has_false_word: false,
             releaser: None,
+            release_teaches: false,
         };
         self.bounds.first_leaders.iter().copied().map(led_by).collect()
     }
@@ -471,11 +472,16 @@ impl Model for Group {
             }
             Step::Release { who } => {
                 state.releaser = Some(who as u8);
+                state.release_teaches =
+                    state.replicas[who].knows_successor && !self.bounds.has(Flaw::NoVectorWithRelease);
                 let me = &mut state.replicas[who];
                 (me.has_released, me.is_releasing) = (!self.bounds.has(Flaw::ForgetsRelease), true);
             }
             Step::TakeRelease { who } => {
-                (state.replicas[who].holds_release, state.replicas[who].role) = (true, Role::Follower)
+                (state.replicas[who].holds_release, state.replicas[who].role) = (true, Role::Follower);
+                if state.release_teaches {
+                    self.teach(&mut state, who);
+                }
             }
             Step::GiveFalseWord => self.give_false_word(&mut state),
             Step::Sync { who, index } => state.reign_mut(state.replicas[who].term).synced = index,

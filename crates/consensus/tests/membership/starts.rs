@@ -158,7 +158,7 @@ impl Group {
     pub fn restart(&self, state: &mut State, who: Who) {
         let mut me = state.replicas[who].clone();
         me.knows_successor &= who == self.successor() || !self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
-        (me.is_releasing, me.holds_release) = (false, false);
+        (me.is_releasing, me.holds_release, me.has_recalled_release) = (false, false, false);
         if me.role == Role::Leader {
             let reign = state.reign(me.term);
             me.end = reign.at(reign.synced);
@@ -180,9 +180,7 @@ impl Group {
                 state.unmended &= !(1 << who | 1 << self.replica_of(state, who));
             }
             state.replicas[who].is_doubted &= floor.is_none_or(|floor| end < floor);
-            let keeps_release = |floor| end < floor && !self.bounds.has(Flaw::ForgetsReleaseBelowFloor);
-            let me = &mut state.replicas[who];
-            me.has_released &= me.is_releasing || floor.is_none_or(keeps_release) && !me.is_vouched_for;
+            state.replicas[who].has_released &= !self.has_outlived_release(state, who);
             state.replicas[who].is_vouched_for &= floor.is_some_and(|floor| end < floor);
             // It will never be below that again, so states that differ only in it are one.
             if floor.is_some_and(|floor| state.holds(end, floor) && state.holds(state.committed(), floor)) {
@@ -203,7 +201,7 @@ impl Group {
         let Replica { term, end, floor, is_doubted, is_vouched_for, has_released, .. } =
             state.replicas[witness];
         let is_proven = |floor| end >= floor || is_vouched_for || self.bounds.has(Flaw::SoundBelowFloor);
-        let is_sound = self.bounds.doubts && floor.is_some_and(is_proven) && !is_doubted && !has_released;
+        let is_sound = self.bounds.doubts && floor.is_some_and(is_proven) && !is_doubted;
         let disk = match is_doubted {
             true => DiskState::DoubtedUnlessSound,
             false if has_released => DiskState::HasReleased,
@@ -264,7 +262,9 @@ impl Group {
         waives: bool,
     ) -> Option<()> {
         let (bounds, mapped) = (&self.bounds, map.map(|roster| &self.rosters[usize::from(roster)]));
-        if me == self.successor() {
+        let Replica { has_released, knows_successor, .. } = state.replicas[me];
+        if me == self.successor() || has_released && knows_successor && !bounds.has(Flaw::NoVectorWithInquiry)
+        {
             self.teach(state, witness);
         }
         if state.replicas[witness].knows_successor && !bounds.has(Flaw::NoVectorWithAnswer) {
@@ -299,6 +299,8 @@ impl Group {
         } else if is_enough {
             self.conclude(&mut state.replicas[me], hearing.sum());
             state.replicas[me].is_vouched_for = is_vouched_for;
+            state.replicas[me].has_recalled_release = state.replicas[me].has_released
+                && (hearing.has_heard_all_that_count() || bounds.has(Flaw::WordEndsRelease));
         } else if witness == me {
             // It only looked again at what it had.
             return None;
@@ -306,6 +308,21 @@ impl Group {
             state.replicas[me].hearing = Some(Arc::new(hearing));
         }
         Some(())
+    }
+
+    fn has_outlived_release(&self, state: &State, who: Who) -> bool {
+        let me = &state.replicas[who];
+        let is_sound =
+            |floor| me.end >= floor || me.is_vouched_for || self.bounds.has(Flaw::ForgetsReleaseBelowFloor);
+        let has_demotion_ended = || {
+            me.end.index > 0
+                && self.in_force(state, me.end).members.demoted.is_none()
+                && state.holds(state.committed(), me.end)
+                && state.reigns.iter().any(|it| it.term == me.end.term && it.commit > 0)
+        };
+        !me.is_releasing
+            && me.floor.is_some_and(is_sound)
+            && (me.has_recalled_release || has_demotion_ended())
     }
 
     /// An inquiry of the releaser ends its release. Whoever hears of its next process ignores the last one's.

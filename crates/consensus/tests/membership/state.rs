@@ -54,6 +54,8 @@ pub struct Replica {
     pub has_released: bool,
     /// This very process has done so.
     pub is_releasing: bool,
+    /// Every voter that counts has answered its last inquiry since then.
+    pub has_recalled_release: bool,
     /// It counts the demoted voter by another's release.
     pub holds_release: bool,
     /// It has heard of a later process than the one that released, and so ignores that one's message.
@@ -124,6 +126,8 @@ pub struct State {
     pub has_false_word: bool,
     /// The voter that has sent a release.
     pub releaser: Option<u8>,
+    /// The release comes with news of the successor.
+    pub release_teaches: bool,
 }
 
 /// How much of each bound has been used.

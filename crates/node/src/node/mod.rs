@@ -13,7 +13,7 @@ mod roll_call;
 mod routing;
 mod searching;
 mod staging;
-pub(crate) mod stopping;
+mod stopping;
 
 pub use functions::function_report;
 pub use identity::Fenced;

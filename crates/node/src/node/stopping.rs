@@ -8,14 +8,14 @@
 
 use crate::context::NodeContext;
 use crate::disk::WriteId;
-use crate::replica::Replica;
+use crate::replica::{Replica, awaits_demotion};
 use crate::replicas::Replicas;
 use crate::writes::HUNG;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::members::GroupMember;
 use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, Item};
+use zonedb_format::replication::{Health, Item, ReplicaMessage};
 use zonedb_format::versions::ClusterVersion;
 use zonedb_model::{Moment, NodeId, rare};
 
@@ -69,7 +69,7 @@ impl Stopping {
             Stage::Releasing(write, groups) if node.writes.is_synced(*write) => {
                 for &group in groups {
                     if let Some(replica) = replicas.get_mut(group) {
-                        replica.drive(node, |consensus, host| consensus.release(host));
+                        send_release(replica, node);
                     }
                 }
                 self.stage = Stage::Done;
@@ -131,21 +131,6 @@ fn time_of_a_step(node: &NodeContext, voter: NodeId) -> Option<Duration> {
     (!has_halted && !node.peers.is_silent(voter)).then_some(step)
 }
 
-/// Whether the group could still demote a voter that is away, so that this replica can restart.
-/// A voter that cannot help at this instant may only be stalling, so the hope ends only when too many have left or are stopping.
-pub fn awaits_demotion(replica: &Replica, node: &NodeContext) -> bool {
-    let members = replica.log().settled_members();
-    let could_do_without = |absent: GroupMember| {
-        let may_help = |it: GroupMember| it != absent && !node.peers.has_left(it.node);
-        members.has_majority(may_help)
-            && members.counted().any(|it| may_help(it) && !node.peers.is_stopping(it.node))
-    };
-    members.demoted.is_none()
-        && members.can_demote()
-        && members.counted().any(|it| node.peers.is_silent(it.node) && could_do_without(it))
-        && replica.can_store_members(node)
-}
-
 /// Whether a demoted voter may yet be promoted, so that the group can go on without this replica.
 fn awaits_promotion(replica: &Replica, node: &NodeContext) -> bool {
     let members = replica.log().members();
@@ -167,6 +152,16 @@ fn may_release(replica: &Replica, node: &NodeContext) -> bool {
         && members.voters.iter().all(stays)
         && replica.can_store_members(node)
         && node.map().cluster_version >= ClusterVersion::FOURTH
+}
+
+/// Lets the third voter count the demoted one. The node must have stored that it does so.
+fn send_release(replica: &mut Replica, node: &mut NodeContext) {
+    let members = replica.log().members().clone();
+    let third = members.counted().find(|it| it.replica != replica.id);
+    if let Some((third, demoted)) = third.zip(members.demoted).filter(|(_, it)| it.replica != replica.id) {
+        replica
+            .drive(node, |consensus, host| consensus.tell(host, third, ReplicaMessage::Release { demoted }));
+    }
 }
 
 /// Tells the writers, who then demote a voter that is down at once. A node whose disk has halted could store no demotion.
