@@ -144,5 +144,7 @@ On real processes, in a debug build on a busy machine, all 16 zones committed wi
 
 ## Not done
 
+- `Placement::replicas` has not been renamed to say that it is only wanted.
+- Of the leads that came with quorum-1 to quorum-6, a power cut of 128 by 128 zones has not been timed again. By reading, a snapshot that is being decoded needs no timeout, since that is local work on a committed state.
 - With three replicas, a power cut that destroys a machine of the directory stops every zone. [The roll call's entry](roll-call.md#not-done) says why the directory has not been given five.
 - If the second machine is up but its disk is full or has hung, it cannot store the nomination, and the returning voter stays demoted.

@@ -29,3 +29,4 @@ The release is a new message and a new field on disk, so it takes cluster versio
 ## Test
 
 `a_node_that_stalls_during_a_stop_counts_afterwards` in `crates/node/tests/node/healing.rs` has stalls of 0.5 to 20 s. The four tests after it cover an old disk, the end of a release and the operator's word.
+The long stalls and those four were not run without the fix. The finder's script, with a stall of 5 s, holds (three stops).

@@ -34,4 +34,4 @@ None is known.
 
 ## Test
 
-`five_replicas_do_so_beside_a_nominee` and `five_replicas_do_so_in_a_swap` in `crates/node/tests/node/sequences.rs` run the manual's table during a move. The finder's script holds (one run, of three worlds).
+`five_replicas_do_so_beside_a_nominee` and `five_replicas_do_so_in_a_swap` in `crates/node/tests/node/sequences.rs` run the manual's table during a move, but were not run without the fix. The finder's script holds (one run, of three worlds).

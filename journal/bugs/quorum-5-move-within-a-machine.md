@@ -24,5 +24,5 @@ None is known.
 
 ## Test
 
-`it_finds_a_wait_for_an_empty_newcomer` in `crates/consensus/tests/roll_call.rs` shows the earlier rule failing in the model. `three_replicas_do_so_beside_an_empty_newcomer` in `crates/node/tests/node/sequences.rs` runs the manual's table during such a move.
-The model of memberships holds with the newcomer's rule in places 66 and 80, and still finds the loss if an unsound neighbour counts. The finder's script holds (one run).
+`it_finds_a_wait_for_an_empty_newcomer` in `crates/consensus/tests/roll_call.rs` shows the earlier rule failing in the model. `three_replicas_do_so_beside_an_empty_newcomer` in `crates/node/tests/node/sequences.rs` runs the manual's table during such a move, but was not run without the fix.
+The model of memberships holds with the newcomer's rule in place 66, and still finds the loss if an unsound neighbour counts. The finder's script holds (one run).

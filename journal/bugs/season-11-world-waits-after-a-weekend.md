@@ -26,5 +26,5 @@ Only a time from outside the cluster tells the two apart.
 
 ## Test
 
-`zones_that_wait_after_a_weekend_name_the_cause_and_the_command` in `crates/node/tests/node/stamps.rs` checks the messages.
+`zones_that_wait_after_a_weekend_name_the_cause_and_the_command` in `crates/node/tests/node/stamps.rs` checks the messages, and was not run without the fix.
 [`season/11_world_waits_after_a_weekend.py`](../../testing/known-bugs/season/11_world_waits_after_a_weekend.py) is expected to fail.

@@ -110,6 +110,19 @@ These ran to their end on `5362233a`, and hold. They took about two and a half h
 
 **4 of the 65 places have not run to their end with this rule:** 38, 41, 60 and 65.
 
+## Moves in larger groups, and releases
+
+Places 66 to 80 are for [quorum-3](quorum-3-restart-during-a-repair.md) and the newcomer of [quorum-5](quorum-5-move-within-a-machine.md), and places 81 to 91 for [releases](../healing.md#a-stopping-voter-releases-a-stalled-one). These ran to their end, and hold:
+
+| Place | 66 | 67 | 68 | 69 | 72 | 76 | 81 | 82 | 87 | 88 | 89 | 91 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Millions of states | 3.0 | 0.7 | 2.0 | 8.2 | 2.3 | 2.0 | 0.7 | 0.1 | 7.7 | 0.9 | 3.5 | 9.6 |
+
+We stopped these after a few minutes on two threads of a busy machine, with no failure: 70, 74, 75, 80 (22 million states) and 90 (16 million). Place 84 held in 21.3 million states, but before the rule's last corrections.
+The other new places have not been run to their end. `MODEL_SECONDS` stops a search and prints its count.
+
+No earlier wide bound has been run again. By reading, the new rules let a replica start sooner in only one of them, place 53, which has a sound neighbour.
+
 ## Test
 
 `crates/consensus/tests/membership/traces.rs` has that trace, which failed before the model was corrected, and the two histories.
