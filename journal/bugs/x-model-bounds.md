@@ -108,7 +108,14 @@ These ran to their end on `5362233a`, and hold. They took about two and a half h
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Millions of states | 85.4 | 50.3 | 112.3 | 43.1 | 37.4 | 43.7 | 22.8 | 166.8 | 122.9 | 7.9 | 25.6 | 86.2 | 24.5 | 77.5 | 55.8 |
 
-**4 of the 65 places have not run to their end with this rule:** 38, 41, 60 and 65.
+**4 of the 65 places have not run to their end with this rule:** 38, 41, 60 and 65. Only these bounds on their sizes are known:
+
+| Place | Millions of states |
+|--:|---|
+| 38 | Over 222, where an earlier rule failed |
+| 41 | 275.8 with an earlier rule, and without the smaller search |
+| 60 | Over 10.0, in 90 s of processor time |
+| 65 | Over 0.6, in 12 s of processor time. A search of five minutes did not end either |
 
 ## Moves in larger groups, and releases
 
@@ -118,7 +125,7 @@ Places 66 to 80 are for [quorum-3](quorum-3-restart-during-a-repair.md) and the 
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Millions of states | 3.0 | 0.7 | 2.0 | 8.2 | 2.3 | 2.0 | 0.7 | 0.1 | 7.7 | 0.9 | 3.5 | 9.6 |
 
-We stopped these after a few minutes on two threads of a busy machine, with no failure: 70, 74, 75, 80 (22 million states) and 90 (16 million). Place 84 held in 21.3 million states, but before the rule's last corrections.
+We stopped these after a few minutes on two threads of a busy machine, with no failure: 74 and 75, and 70, 80, 85, 86 and 90 after 54, 22, 20, 16 and 16 million states. Place 84 held in 21.3 million states, but before the rule's last corrections.
 The other new places have not been run to their end. `MODEL_SECONDS` stops a search and prints its count.
 
 No earlier wide bound has been run again. By reading, the new rules let a replica start sooner in only one of them, place 53, which has a sound neighbour.
