@@ -19,7 +19,7 @@ A line from the world's own past is refused if it has an overdue timer that does
 
 ## What is left
 
-A load from standard input without `--job` is neither checked nor recorded. Release 0.5 documents it as the way to load the same rows often, and a record for each would grow for ever. A first version checked it against the named jobs, and broke the test of that use. A file with only some of an earlier job's rows is a new load, as is one whose job ran under release 0.5.
+A load from standard input without `--job` is neither checked nor recorded. Release 0.5 documents it as the way to load the same rows often, and a record for each would grow for ever. A first version checked it against the named jobs, and broke the test of that use. No rule can do better, since the load that is meant to repeat its rows and the one that is run twice by mistake are the same command with the same input. A file with only some of an earlier job's rows is a new load, as is one whose job ran under release 0.5.
 
 ## Test
 
