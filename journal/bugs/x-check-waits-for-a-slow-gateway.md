@@ -1,6 +1,6 @@
 # x-check-waits-for-a-slow-gateway: `status --check` waits for over 15 s for a restarted gateway that is slow
 
-**Status:** open
+**Status:** fixed
 **Class:** other broken promise
 
 ## How it showed
@@ -9,12 +9,12 @@ The test of [peak-2](peak-2-rolling-restart-piles-players-up.md) allowed 15 s. T
 
 ## Cause
 
-By reading: a slow successor now gets the whole region first, and the check passes only once the directory has judged it and taken zones away.
+**A wrong guess:** that the slow successor got the whole region first. It got nothing, and was found slow after 4 s. But the directory went on waiting for the stopped gateway to come back, for all of its 10 s, and only then shared out its zones.
 
-## A fix to try
+## Fix
 
-Give a successor its region in two steps, and judge it between them.
+That wait ends once as many new threads have been found slow as have stopped. The check now passes after 11 s.
 
 ## Test
 
-`a_slow_successor_holds_up_the_check_for_under_15_seconds`, in `crates/directory/tests/plans/restarts.rs`, has the first limit, and is expected to fail.
+`a_slow_successor_holds_up_the_check_for_under_15_seconds`, in `crates/directory/tests/plans/restarts.rs`, has the first limit. It was expected to fail, and now passes.

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use zonedb_format::map::{GatewayCapacities, GatewayReport};
 use zonedb_format::operator::Weight;
-use zonedb_model::{GatewayId, Moment, rare};
+use zonedb_model::{GatewayId, LEASE, Moment, rare};
 
 /// A capacity changes by no smaller a ratio.
 const STEP: f64 = 0.85;
@@ -96,6 +96,8 @@ struct Thread {
     is_behind: bool,
     /// When it was first heard, until it has a whole capacity or has been found slow.
     joined_at: Option<Moment>,
+    /// When it was found slow, if that was while it was joining.
+    turned_down_at: Option<Moment>,
 }
 
 /// One report's need and strain, and the capacities that its thread's speed and its process's call for.
@@ -128,6 +130,11 @@ impl Capacities {
     /// Whether a thread has less than a whole capacity only because it is new.
     pub fn is_joining(&self, thread: GatewayId) -> bool {
         self.threads.get(&thread).is_some_and(|it| it.joined_at.is_some())
+    }
+
+    /// Whether a thread has been found slow as it joined, so lately that a gateway which it was to replace may still be listed.
+    pub fn was_turned_down(&self, now: Moment, thread: GatewayId) -> bool {
+        self.threads.get(&thread).and_then(|it| it.turned_down_at).is_some_and(|at| now - at <= LEASE)
     }
 
     /// Gives a new thread a whole capacity without a half first.
@@ -217,6 +224,9 @@ impl Capacities {
             thread.is_behind = now >= self.unsettled_until && (is_overrun || is_swamped);
             let after = thread.capacity.value();
             let is_held_back = after < before || thread.lags_since.is_some_and(|it| now - it >= LAG_LASTS);
+            if is_held_back && thread.joined_at.is_some() {
+                thread.turned_down_at = Some(now);
+            }
             thread.joined_at.take_if(|it| before == 1.0 || is_held_back || now - *it >= JOINED_WITHIN);
             if after != before {
                 rare!("a gateway's capacity changes");
@@ -248,6 +258,7 @@ impl Thread {
             copes: true,
             is_behind: false,
             joined_at: None,
+            turned_down_at: None,
         }
     }
 

@@ -155,7 +155,13 @@ impl Surveyor {
         }
         let awaits_heirs = verdict.is_at_play
             && !(map.is_small() || owners.is_empty())
-            && self.succession.follow_restarts(&mut self.goal, &mut self.capacities, &serving_ids, &gone);
+            && self.succession.follow_restarts(
+                now,
+                &mut self.goal,
+                &mut self.capacities,
+                &serving_ids,
+                &gone,
+            );
         let capacities = serving.iter().map(|report| (report.id, self.capacities.of(report.id)));
         let capacities: BTreeMap<_, _> = capacities.filter(|(_, capacity)| *capacity > 0.0).collect();
         let joining =

@@ -106,11 +106,12 @@ impl Succession {
     }
 
     /// Gives the regions of gateways that have gone to new ones that have none. Returns whether the goal is to stay as it is,
-    /// because such heirs are on probation, or because a gateway has just been stopped in order and is likely to be back.
+    /// because such heirs are on probation, or because a gateway has just been stopped in order and has yet to come back.
     ///
     /// The standbys serve meanwhile. So a restart moves only that gateway's players, there and back, and shifts no border.
     pub fn follow_restarts(
         &self,
+        now: Moment,
         goal: &mut Regions,
         capacities: &mut Capacities,
         serving: &[GatewayId],
@@ -132,7 +133,10 @@ impl Succession {
         let left = gone_among(&owners_in(goal), serving);
         let was_stopped =
             |id: &GatewayId| silent_or_stopping.iter().any(|it| it.id == *id && it.url.is_empty());
-        !left.is_empty() && (left.len() <= on_probation.len() || left.iter().all(was_stopped))
+        let turned_down =
+            serving.iter().filter(|id| !named.contains(id) && capacities.was_turned_down(now, **id));
+        let is_awaited = left.iter().all(was_stopped) && turned_down.count() < left.len();
+        !left.is_empty() && (left.len() <= on_probation.len() || is_awaited)
     }
 
     /// Puts newcomers in the place of those that are `gone`, as far as there are enough. Returns the heirs.

@@ -83,9 +83,8 @@ fn with_a_slow_successor() -> Stage {
     stage
 }
 
-/// x-check-waits-for-a-slow-gateway, which is open.
+/// Bug x-check-waits-for-a-slow-gateway.
 #[test]
-#[should_panic(expected = "the check waits too long")]
 fn a_slow_successor_holds_up_the_check_for_under_15_seconds() {
     assert!(seconds_until_it_passes(&mut with_a_slow_successor()) < 15, "the check waits too long");
 }
