@@ -858,7 +858,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [trails-8](bugs/trails-8-rebalancing-stops-guests.md) | Rebalancing stops guests for good if `guest-url` has only the public address | fixed |
 | [walls-2](bugs/walls-2-timers-set-aside-fire-in-a-pause.md) | Timers that were set aside go on firing while the game is paused | fixed |
 | [walls-3](bugs/walls-3-test-fails-a-correct-game.md) | `zonedb test` fails a correct game in a zone of about 7,000 rows or more | fixed |
-| [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | open |
+| [x-check-waits-for-a-slow-gateway](bugs/x-check-waits-for-a-slow-gateway.md) | `status --check` waits for over 15 s for a restarted gateway that is slow | fixed |
 | [chimes-5](bugs/chimes-5-publish-forgets-a-failing-tick.md) | A publish forgets a failing tick, and does not run it again | fixed |
 | [ember-4](bugs/ember-4-console-needs-its-gateways-seed.md) | The console's first opening needs the node that its gateway joined | fixed |
 | [x-stalls-in-calm-play](bugs/x-stalls-in-calm-play.md) | Streams were told of stalls by quiet, healthy zones | partly fixed |

@@ -353,6 +353,10 @@ impl Connection {
         if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {
             return Ok(false);
         }
+        if self.turns_out_to_be_resuming(cx, &services.feeds) {
+            self.state.want_turn();
+            return Ok(false);
+        }
         self.plan_to_rejoin(cx, &services.feeds);
         let oldest = self.stream.oldest_unsent(&services.feeds);
         let passes_only_closings =

@@ -53,7 +53,6 @@ enum Phase {
 
 impl Lateness {
     /// A client that has been handed over has no more time to lose than its neighbours, or each move would give it more.
-    /// But no gateway hands over a costly backlog. A client that brings one is resuming, and has only been shown the way.
     pub fn new(now: Moment, is_redirected: bool) -> Self {
         Self { phase: if is_redirected { Phase::Sent } else { Phase::CatchingUp }, ..Self::catching_up(now) }
     }
@@ -82,6 +81,21 @@ impl Connection {
         if by == Blocker::Socket && matches!(self.lateness.phase, Phase::Live | Phase::Sent) {
             self.lateness.phase = Phase::CatchingUp;
         }
+    }
+
+    /// Returns true once for a client that was sent here with a backlog which is costly, or long enough to make it late. Gateways
+    /// hand over hardly any such, so it is resuming and has only been shown the way. It then takes its turns among the arrivals.
+    #[inline]
+    pub(super) fn turns_out_to_be_resuming(&mut self, cx: &Context, feeds: &Feeds) -> bool {
+        let Some(backlog) =
+            (self.lateness.phase == Phase::Sent).then(|| self.stream.backlog(feeds)).flatten()
+        else {
+            return false;
+        };
+        let is_resuming = backlog.span >= cx.config.late_after || self.has_costly_backlog(cx, feeds);
+        self.lateness.phase = if is_resuming { Phase::CatchingUp } else { Phase::Live };
+        self.standing.is_arriving = is_resuming;
+        is_resuming
     }
 
     /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
@@ -131,10 +145,7 @@ impl Connection {
             self.lateness.excused = Duration::MAX;
             return false;
         };
-        if self.lateness.phase == Phase::Sent {
-            let is_resuming = self.has_costly_backlog(cx, feeds);
-            self.lateness.phase = if is_resuming { Phase::CatchingUp } else { Phase::Live };
-        }
+        self.turns_out_to_be_resuming(cx, feeds);
         if self.state.blocker() == Some(Blocker::Socket) || self.is_stalled() {
             self.lateness = Lateness::catching_up(cx.now);
             return false;

@@ -26,6 +26,10 @@ struct Storm {
 
 /// The moment at which all have resumed.
 fn resumed_after(seconds_away: u64) -> World {
+    resumed_by(seconds_away, false)
+}
+
+fn resumed_by(seconds_away: u64, are_redirected: bool) -> World {
     let mut world = World::of(SQUARE, 1, |_| {});
     for (key, player) in (0..).zip(&mut world.players) {
         player.next_step = player.next_step + STEP / 4 * (key % 4);
@@ -35,6 +39,7 @@ fn resumed_after(seconds_away: u64) -> World {
         world.rig.gateway.on_disconnect(world.rig.now, player.connection.take().unwrap());
     }
     world.play(seconds_away, STEP);
+    world.rig.are_redirected = are_redirected;
     for key in 0..AWAY as u64 {
         world.players[key as usize].connection = Some(ConnectionId(key));
         world.resume(key);
@@ -44,7 +49,10 @@ fn resumed_after(seconds_away: u64) -> World {
 }
 
 fn storm(seconds_away: u64) -> Storm {
-    let mut world = resumed_after(seconds_away);
+    storm_in(resumed_after(seconds_away))
+}
+
+fn storm_in(mut world: World) -> Storm {
     let (began, head, before) = (world.rig.now, world.zones[0].1, world.rig.gateway.metrics());
     let (mut resumes, mut gap) = (Vec::new(), Duration::ZERO);
     while resumes.len() < AWAY && world.rig.now - began < Duration::from_secs(60) {
@@ -74,6 +82,22 @@ fn a_crowd_that_has_missed_thousands_of_changes_catches_up_in_groups_one_after_a
 fn those_who_stayed_are_served_while_a_crowd_catches_up_alone() {
     let storm = storm(20);
     assert!(storm.gap < Duration::from_secs(1), "{storm:?}");
+}
+
+/// Bug x-resets-after-a-power-cut. Nearly all who resume in a large world come to another gateway first.
+#[test]
+fn those_who_stayed_are_served_while_a_crowd_that_was_sent_on_catches_up() {
+    for seconds_away in [6, 20] {
+        let storm = storm_in(resumed_by(seconds_away, true));
+        assert!(storm.gap < Duration::from_secs(1), "{storm:?}");
+    }
+}
+
+/// x-resets-after-a-power-cut, which is open.
+#[test]
+#[should_panic(expected = "some are behind or were reset")]
+fn a_crowd_that_takes_over_30_seconds_to_catch_up_is_not_reset() {
+    storm(45);
 }
 
 /// The edge's window holds one frame, and it writes one in a millisecond.
