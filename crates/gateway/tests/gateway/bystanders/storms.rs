@@ -95,9 +95,12 @@ fn those_who_stayed_are_served_while_a_crowd_that_was_sent_on_catches_up() {
 
 /// x-resets-after-a-power-cut, which is open.
 #[test]
-#[should_panic(expected = "some are behind or were reset")]
+#[should_panic(expected = "some were reset")]
 fn a_crowd_that_takes_over_30_seconds_to_catch_up_is_not_reset() {
-    storm(45);
+    let mut world = resumed_after(20);
+    world.slowness *= 4;
+    world.play(50, STEP);
+    assert_eq!(world.rig.gateway.metrics().late_streams, 0, "some were reset");
 }
 
 /// The edge's window holds one frame, and it writes one in a millisecond.
