@@ -33,7 +33,7 @@ In each row, begin with the first entry. Where entries differ, the current desig
 | Part | The current design | Superseded |
 |---|---|---|
 | Replicas and writers | [Placement](placement.md), [weighing nodes](weighing-nodes.md), [a thousand processes](many-processes.md) | |
-| Regions and standbys | [Placing clients by demand](demand.md), [who moves load](who-moves-load.md), [needless moves](needless-moves.md), [warm standbys](warm-standbys.md), [recovery without a storm](recovery.md) | [Regions](regions.md) (when they are cut, and by what) |
+| Regions and standbys | [Placing clients by demand](demand.md), [who moves load](who-moves-load.md), [needless moves](needless-moves.md), [warm standbys](warm-standbys.md), [recovery without a storm](recovery.md), [timers that discard work](timers-that-discard-work.md) | [Regions](regions.md) (when they are cut, and by what) |
 
 ## Gateways
 
