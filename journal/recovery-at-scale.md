@@ -34,7 +34,7 @@ In the first run the gateways' threads were fully busy while streams stalled. Re
 
 ## What is still missed
 
-- The workload allows no reset, and there were 417. We did not trace them.
+- The workload allows no reset, and there were 417. [They were late streams](bugs/x-resets-after-a-power-cut.md), by a later run on one machine.
 - The p99 misses its bounds in every window, also before the faults.
 - The world has not been run at its full size.
 

@@ -1,7 +1,7 @@
 //! A connection's turn: its next frame if there can be one, and otherwise whatever would make one possible.
 
 use super::rejoining::{self, Rejoining};
-use super::{Connection, Farewell, SEARCHES_AT_ONCE};
+use super::{Connection, Farewell, SEARCHES_AT_ONCE, lateness};
 use crate::context::{Context, Services};
 use crate::feeds::{ASKER, Awaited, Feeds, STALLED_AFTER};
 use crate::scheduler::{Blocker, State};
@@ -353,7 +353,7 @@ impl Connection {
         if self.bounce(cx, &services.router, false)? || cx.now < self.pace.rests_until {
             return Ok(false);
         }
-        if self.turns_out_to_be_resuming(cx, &services.feeds) {
+        if lateness::turns_out_to_be_resuming(self, cx, &services.feeds) {
             self.state.want_turn();
             return Ok(false);
         }

@@ -83,21 +83,6 @@ impl Connection {
         }
     }
 
-    /// Returns true once for a client that was sent here with a backlog which is costly, or long enough to make it late. Gateways
-    /// hand over hardly any such, so it is resuming and has only been shown the way. It then takes its turns among the arrivals.
-    #[inline]
-    pub(super) fn turns_out_to_be_resuming(&mut self, cx: &Context, feeds: &Feeds) -> bool {
-        let Some(backlog) =
-            (self.lateness.phase == Phase::Sent).then(|| self.stream.backlog(feeds)).flatten()
-        else {
-            return false;
-        };
-        let is_resuming = backlog.span >= cx.config.late_after || self.has_costly_backlog(cx, feeds);
-        self.lateness.phase = if is_resuming { Phase::CatchingUp } else { Phase::Live };
-        self.standing.is_arriving = is_resuming;
-        is_resuming
-    }
-
     /// Call it a few times a second, whether the connection has turns or not. On `Err` it is to be closed.
     pub fn cut_if_late(&mut self, cx: &mut Context, services: &mut Services) -> Result<(), Farewell> {
         let is_late = self.is_late(cx, &services.feeds);
@@ -145,7 +130,7 @@ impl Connection {
             self.lateness.excused = Duration::MAX;
             return false;
         };
-        self.turns_out_to_be_resuming(cx, feeds);
+        turns_out_to_be_resuming(self, cx, feeds);
         if self.state.blocker() == Some(Blocker::Socket) || self.is_stalled() {
             self.lateness = Lateness::catching_up(cx.now);
             return false;
@@ -182,4 +167,19 @@ impl Connection {
         let stay = (cx.now - self.clock.since).saturating_sub(cx.config.late_after / CAUGHT_UP_ONE_IN);
         waits_for_gateway && waited.min(behind - *excused).min(stay) > slack
     }
+}
+
+/// Returns true once for a client that was sent here with a backlog which is costly, or long enough to make it late. Gateways
+/// hand over hardly any such, so it is resuming and has only been shown the way. It then takes its turns among the arrivals.
+#[inline]
+pub fn turns_out_to_be_resuming(connection: &mut Connection, cx: &Context, feeds: &Feeds) -> bool {
+    let Some(backlog) =
+        (connection.lateness.phase == Phase::Sent).then(|| connection.stream.backlog(feeds)).flatten()
+    else {
+        return false;
+    };
+    let is_resuming = backlog.span >= cx.config.late_after || connection.has_costly_backlog(cx, feeds);
+    connection.lateness.phase = if is_resuming { Phase::CatchingUp } else { Phase::Live };
+    connection.standing.is_arriving = is_resuming;
+    is_resuming
 }
