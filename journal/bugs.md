@@ -777,7 +777,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [proof-4](bugs/proof-4-fast-row-gets-calls-refused.md) | Calls were refused while their row kept crossing borders | fixed |
 | [proof-5](bugs/proof-5-throttled-hook-holds-up-kicks.md) | A throttled `onDisconnect` held up the repeats of other players' kicks | fixed |
 | [proof-6](bugs/proof-6-ping-with-an-unknown-member.md) | A JSON `ping` with an unknown member was accepted | fixed |
-| [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | open |
+| [x-sign-in](bugs/x-sign-in.md) | A first sign-in needs its key's home zone | fixed for guests |
 | [x-capacity](bugs/x-capacity.md) | `capacity.toml` has broken promises that nobody traced | closed |
 | [x-seed-17083](bugs/x-seed-17083.md) | Seed 17083 once broke C8 | fixed |
 | [x-bad-token](bugs/x-bad-token.md) | A token of another query once got no reset | fixed |

@@ -111,7 +111,7 @@ A confirmed connection has an open lease, so it needs no report. If the confirma
 **What it costs.** A connection to such a gateway waits for one commit. That is the case in a gateway's first seconds, and for as long as a node that was away when the gateway
 started still has replicas. Meanwhile a player whose own zone is stopped cannot connect through that gateway, not even to watch other zones.
 
-**What is left.** A gateway that the directory has declared dead is not waited for, although it may still have clients if it can hear one node that is cut off with it.
+**What was left** until [the chain of holds](#a-chain-of-holds). A gateway that the directory has declared dead is not waited for, although it may still have clients if it can hear one node that is cut off with it.
 
 ## Three seeds in 100,000
 
@@ -128,7 +128,7 @@ The limit is as long as the 30 checks, so a healthy edge behaves as before.
 **The check was wrong (seed 71836).** A gateway was paused for 6 s while a client's last messages waited in a half-open connection. It closed the connection a minute after it read them, and the player went
 offline 12 s later, as documented. The check had counted its 75 s from the moment at which the connection was severed, which a server cannot know. It now counts from the reading of the last message, if that is later.
 
-**What is left.**
+**What was left** until [the chain of holds](#a-chain-of-holds).
 
 - An overloaded edge cannot tell how long a packet has waited for it, and a packet from any gateway keeps its heartbeats going. In seed 61978 the last heartbeat still came 2.9 s after the gateway had dropped the client.
   Had that player stayed away, `onDisconnect` could have run about 8 s after that heartbeat (reasoned). To close the gap, the client's own gateway would have to quote the edge's clock, as it quotes a node's.

@@ -35,6 +35,8 @@ const SLOT: u32 = u32::MAX - 1;
 const COPIES: usize = 2;
 /// A healthy home has answered by then.
 pub const READ_COPIES_AFTER: Duration = Duration::from_millis(100);
+/// A home that has left a claim unanswered gets no new guests for this long.
+const AVOID_HOME_FOR: Duration = Duration::from_secs(30);
 /// Beyond this many, the known claims are forgotten. That only costs their subjects one more request.
 const KNOWN_MAX: usize = 1 << 16;
 
@@ -98,6 +100,8 @@ pub struct KeyClaims {
     /// By the account's fingerprint, or else the subject's, in this history.
     known: FastMap<Fingerprint, Key>,
     settled: VecDeque<Settled>,
+    /// When each home last left a claim unanswered.
+    silent_homes: BTreeMap<ShardId, Moment>,
 }
 
 impl Caller {
@@ -183,6 +187,10 @@ impl Waiting {
 impl KeyClaims {
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    pub fn silent_homes(&self) -> impl Iterator<Item = ShardId> {
+        self.silent_homes.keys().copied()
     }
 
     /// The key of a caller that asks for this one, if it needs no claim or this gateway has seen it settled.
@@ -305,10 +313,12 @@ impl KeyClaims {
     /// Sends again what was refused, turns to the copies, and gives up what has taken too long.
     pub fn upkeep(&mut self, cx: &mut Context, router: &mut Router) {
         let mut late = Vec::new();
+        self.silent_homes.retain(|_, since| cx.now - *since < AVOID_HOME_FOR);
         for (&ticket, waiting) in self.waiting.iter_mut().filter(|(_, waiting)| !waiting.is_held) {
             let age = cx.now - waiting.since;
             if age > WELCOME_WAIT_MAX {
                 late.push(ticket);
+                self.silent_homes.insert(cx.map().world.grid.home(waiting.key), cx.now);
                 continue;
             }
             if !waiting.is_claiming {

@@ -67,6 +67,19 @@ fn a_new_guest_whose_key_is_taken_is_sent_to_draw_another() {
     assert_eq!((welcomed(&told), goodbye(&told)), (None, Some(ErrorCode::Unavailable)));
 }
 
+/// The bug x-sign-in.
+#[test]
+fn a_home_that_leaves_a_guest_waiting_is_named_as_silent_for_a_while() {
+    let mut rig = rig(OURS);
+    (rig.are_guests, rig.claimant) = (true, Some(Claimant { fingerprint: OURS, second_key: None }));
+    rig.connect(1, None);
+    rig.pass(LONG_ENOUGH, stopped);
+    let home = rig.gateway.map().unwrap().world.grid.home(Key(1));
+    assert_eq!(Vec::from_iter(rig.gateway.silent_homes()), [home]);
+    rig.pass(Duration::from_secs(31), stopped);
+    assert_eq!(rig.gateway.silent_homes().count(), 0);
+}
+
 #[test]
 fn a_move_between_gateways_needs_no_shard_and_proves_only_its_own_subjects_key() {
     let mut first = rig(OURS);

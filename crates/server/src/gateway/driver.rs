@@ -231,6 +231,9 @@ impl Driver {
         if let Credential::Challenge(challenge) = Credential::parse(&hello.credential) {
             return self.on_challenge(id, challenge, hello.session);
         }
+        if let Some(map) = self.core.map().filter(|_| hello.credential.is_empty()) {
+            self.sign_in.avoid_homes(map.world.grid, self.core.silent_homes());
+        }
         match self.sign_in.admit(now, time, address, &hello.credential) {
             Ok(None) => {
                 tracing::debug!(%address, "refused a sign-in: no signing secret verifies this guest's credential");

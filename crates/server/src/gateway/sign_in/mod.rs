@@ -41,11 +41,13 @@ use std::time::Duration;
 use zonedb_edge::{Payer, Places, household};
 use zonedb_format::registry::{Claimant, Fingerprint, GUEST_KEYS};
 use zonedb_gateway::{Admitted, ConnectionId};
-use zonedb_model::{EdgeId, FastMap, Key, Moment, SessionId, Timestamp};
+use zonedb_model::{EdgeId, FastMap, Grid, Key, Moment, SessionId, ShardId, Timestamp};
 use zonedb_protocol::guests::{Challenge, Credential};
 use zonedb_protocol::{Error, ErrorCode, Hello};
 
 const GUEST_CONNECTIONS: usize = 4;
+/// How many keys are drawn for a new guest in search of one whose home answers.
+const DRAWS_MAX: usize = 64;
 
 #[derive(clap::Args)]
 #[group(id = "sign_in")]
@@ -250,6 +252,7 @@ pub struct SignIn {
     checked_fetches: u64,
     /// A provider that changes its document later must not take every gateway out of service.
     has_had_provider: bool,
+    silent_homes: Option<(Grid, Vec<ShardId>)>,
     expiries: Expiries,
     /// The id of the signing secret that the world has on record, as this worker last heard, and as of the last `take_outdated`.
     recorded: Option<u32>,
@@ -401,6 +404,7 @@ impl SignIn {
             checked_keys: shared.keys(),
             checked_fetches: 0,
             has_had_provider: false,
+            silent_homes: None,
             shared,
             worker,
             callers,
@@ -594,7 +598,15 @@ impl SignIn {
             return Err(Error::new(ErrorCode::Limit, "too many new guests from this address"));
         }
         *count += 1;
-        Ok(Key(GUEST_KEYS.start + zonedb_net::random() % (GUEST_KEYS.end - GUEST_KEYS.start)))
+        let draw = || Key(GUEST_KEYS.start + zonedb_net::random() % (GUEST_KEYS.end - GUEST_KEYS.start));
+        let is_silent =
+            |key| self.silent_homes.as_ref().is_some_and(|(grid, homes)| homes.contains(&grid.home(key)));
+        Ok(std::iter::repeat_with(draw).take(DRAWS_MAX).find(|key| !is_silent(*key)).unwrap_or_else(draw))
+    }
+
+    /// New guests get keys with other homes, since a home must confirm its key.
+    pub fn avoid_homes(&mut self, grid: Grid, homes: impl Iterator<Item = ShardId>) {
+        self.silent_homes = Some((grid, homes.collect()));
     }
 }
 
@@ -760,6 +772,21 @@ mod tests {
         let mut sign_in = SignIn::new(args, &Secrets::default(), vec!["key".into()]).unwrap();
         let pass = sign_in.admit(Moment(0), Timestamp(seconds * 1_000_000), [127, 0, 0, 1].into(), &jwt);
         pass.map(|pass| pass.unwrap().admitted).map_err(|error| error.message)
+    }
+
+    /// The bug x-sign-in.
+    #[test]
+    fn a_new_guest_gets_a_key_whose_home_answers_if_there_is_one() {
+        let mut sign_in =
+            SignIn::new(Flags::parse_from(["gateway"]).args, &Secrets::default(), vec!["key".into()])
+                .unwrap();
+        let grid = Grid { columns: 2, rows: 1, zone_mm: 1 };
+        for (silent, expected) in [(&[0][..], &[1][..]), (&[0, 1], &[0, 1]), (&[], &[0, 1])] {
+            sign_in.avoid_homes(grid, silent.iter().copied().map(ShardId));
+            let keys = (0..100).map(|_| sign_in.new_guest(Moment(0), [127, 0, 0, 1].into()).unwrap());
+            let homes = std::collections::BTreeSet::from_iter(keys.map(|key| grid.home(key).0));
+            assert_eq!(Vec::from_iter(homes), expected);
+        }
     }
 
     /// The bug door-6.
