@@ -871,6 +871,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [loom-5](bugs/loom-5-linked-package-is-refused.md) | A game that uses part of a workspace's package cannot be published | fixed |
 | [loom-6](bugs/loom-6-exported-world-runs-its-hooks.md) | An exported world goes on committing what `onConnect` does | fixed |
 | [x-pods-with-ipv6](bugs/x-pods-with-ipv6.md) | No server of the Kubernetes manifests starts in a pod with an IPv6 address | fixed |
+| [x-translated-addresses](bugs/x-translated-addresses.md) | All players behind a translator from IPv4 share one address's limits | fixed |
 | [x-many-headers](bugs/x-many-headers.md) | A request with over 64 headers is refused | fixed |
 
 ## The project's own checks

@@ -37,5 +37,6 @@ pub use link::Admission;
 pub use link::{Down, Receiver, Up, packed_frame};
 pub use link::{Lateness, Openings, Reach, Waiting};
 pub use memory::{CLIENT_BYTES_MAX, Holding, choose_to_drop};
-pub use session::{household, is_first, is_move};
+pub use session::household;
 pub use throttle::Throttle;
+pub use zonedb_format::connection_numbers::{is_first, is_move};

@@ -940,6 +940,11 @@ impl Gateway {
         self.cx.edges.is_full(self.cx.now)
     }
 
+    /// The zones that have lately left a caller's claim of a key unanswered.
+    pub fn silent_homes(&self) -> impl Iterator<Item = zonedb_model::ShardId> {
+        self.key_claims.silent_homes()
+    }
+
     /// Whether every node has answered its reports. Until then it may turn away players of a game that has hooks.
     pub fn is_known_to_nodes(&self) -> bool {
         self.cx.is_known_to_nodes()

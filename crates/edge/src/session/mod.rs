@@ -19,6 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use stream::Stream;
+use zonedb_format::connection_numbers::MOVE_BITS;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Schema;
 use zonedb_model::{GatewayId, HistoryId, Key, Moment, SessionId, ShardId, Timestamp, rare};
@@ -28,31 +29,23 @@ use zonedb_protocol::{
     ForeignIds, Hello, Known, ServerMessage, Subscription, SubscriptionId, Welcome, binary,
 };
 
-/// Gateways order a session's connections by number. The low bits count the edge's moves, so that every move is
-/// newer than the last and older than the client's next connection.
-const MOVE_BITS: u32 = 20;
 /// A ping only shows the gateway that the client is alive, so more than one in this time is not passed on.
 const PINGS_APART: Duration = Duration::from_secs(1);
-
-/// Whether a `Hello` with this connection number is an edge moving its client, and not the client connecting anew.
-pub fn is_move(connection: u64) -> bool {
-    connection % (1 << MOVE_BITS) > 1
-}
-
-/// Whether it is that of a session's first connection, which no edge has moved.
-pub fn is_first(connection: u64) -> bool {
-    connection == 1 || connection == 1 << MOVE_BITS | 1
-}
 
 /// Why a client is closed whose requests are for another world than its gateway's.
 pub fn another_world() -> Error {
     Error::new(ErrorCode::Unavailable, "this edge now serves another world")
 }
 
-/// The address under which a client is limited. One subscriber has a whole /64 of IPv6.
+/// The address under which a client is limited. One subscriber has a whole /64 of IPv6, but a translator from IPv4 puts all
+/// its clients in one.
 pub fn household(address: IpAddr) -> IpAddr {
+    // RFC 6052 and RFC 8215.
+    let is_translated = |address: Ipv6Addr| matches!(address.segments(), [0x64, 0xff9b, 0 | 1, ..]);
     match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        IpAddr::V6(address) if !address.is_loopback() && !is_translated(address) => {
+            Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into()
+        }
         address => address,
     }
 }

@@ -2,7 +2,7 @@
 
 use super::rate::{Bucket, Rate};
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
@@ -22,12 +22,7 @@ pub struct Network(IpAddr);
 
 impl Network {
     pub fn of(address: IpAddr) -> Self {
-        Self(match address.to_canonical() {
-            IpAddr::V6(address) if !address.is_loopback() => {
-                Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into()
-            }
-            address => address,
-        })
+        Self(zonedb_edge::household(address))
     }
 
     /// Any other is a load generator, or a balancer that speaks for many clients.
@@ -200,6 +195,13 @@ mod tests {
 
     fn admit_all(sources: &Sources, now: Instant, address: &str) -> Vec<Source> {
         (0..5000).filter_map(|_| sources.admit(now, network(address))).collect()
+    }
+
+    #[test]
+    fn the_clients_of_a_translator_from_ipv4_are_told_apart() {
+        assert_ne!(network("64:ff9b::192.0.2.1"), network("64:ff9b::192.0.2.2"));
+        assert_ne!(network("64:ff9b:1::192.0.2.1"), network("64:ff9b:1::192.0.2.2"));
+        assert_eq!(network("2001:db8::192.0.2.1"), network("2001:db8::192.0.2.2"));
     }
 
     #[test]
