@@ -33,4 +33,4 @@ More games must change a query before their next publish. The audit's queries `a
 
 ## Test
 
-`no_row_that_a_client_controls_or_names_gives_a_hidden_column_away` in `crates/script/tests/logic/declarations.rs` has 19 more forms that must be refused. Four that it and its neighbour used to accept are of those kinds. The finder's script showed the bug without the fix, and its game is now refused.
+`no_row_that_a_client_controls_or_names_gives_a_hidden_column_away` in `crates/script/tests/logic/declarations.rs` has 19 more forms that must be refused. Five that it and its neighbour used to accept are of those kinds. The finder's script showed the bug without the fix, and its game is now refused.

@@ -259,7 +259,7 @@ impl Session {
                 self.session
             }
             IpAddr::V4(address) => SessionId(address.to_bits().into()),
-            IpAddr::V6(address) => SessionId((address.to_bits() >> 64) as u64),
+            IpAddr::V6(address) => SessionId((address.to_bits() >> 64 ^ address.to_bits()) as u64),
         }
     }
 

@@ -130,7 +130,7 @@ fn no_row_that_a_client_controls_or_names_gives_a_hidden_column_away() {
         "q.from(pet).keys(a.who).where('gold', '==', me.gold)",
         "around(me.pal).where('least', '==', 1).where('gold', 'in', q.row(pet, me.pal).kin).nearest(5)",
         "around(a.who).whereAny(['least', '==', 1], ['gold', '==', whom.gold])",
-        "q.from(pet.with('gold')).keys(1).where('gold', '>=', me.least)",
+        "q.from(pet.with('gold', 'least')).keys(1).where('gold', '>=', me.least)",
         "wares.where('price', '<=', me.gold)",
         "[wares.where('price', '<=', q.row(pet, a.who).gold), q.from(pet.with('gold')).keys(a.who)]",
         "[wares.where('price', '<=', q.row(pet, me.pal).gold), q.from(pet.with('gold')).keys(me.pal)]",
