@@ -568,7 +568,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ledger-6](bugs/ledger-6-row-in-transit-ties-a-stream-to-a-stopped-zone.md) | A row in transit keeps a stream tied to a stopped zone that it has unsubscribed from | open |
 | [x-json-floor-ahead](bugs/x-json-floor-ahead.md) | A JSON client kept a position that was ahead of the log | fixed |
 | [x-held-snapshot-spins](bugs/x-held-snapshot-spins.md) | A snapshot that was held back could keep a stream from all frames | fixed |
-| [x-silent-row-leaves](bugs/x-silent-row-leaves.md) | A row that is pushed out of a limit leaves, where it should be removed | open |
+| [x-silent-row-leaves](bugs/x-silent-row-leaves.md) | A row that is pushed out of a limit leaves, where it should be removed | fixed |
 | [x-two-snapshots-joined](bugs/x-two-snapshots-joined.md) | A gateway joined the parts of two snapshots of a zone | fixed |
 | [ledger-7](bugs/ledger-7-publish-ties-a-stream-to-a-stopped-zone.md) | After a publish, unsubscribing from a stopped zone frees nothing | fixed |
 | [ledger-9](bugs/ledger-9-detained-player-stops-exchanges-after-a-failover.md) | After a failover, one detained player holds up bystanders' exchanges | fixed |

@@ -6,7 +6,7 @@
 use super::cut::Cut;
 use super::reader::{Reader, Time};
 use crate::mirror::{Clue, Event, Hits, Mark, Packed};
-use crate::plan::Projection;
+use crate::plan::{Projection, Selection};
 use crate::work::Work;
 use smallvec::SmallVec;
 use zonedb_model::planted::Bug;
@@ -52,11 +52,11 @@ impl Source<'_> {
     }
 }
 
-/// The silent updates in the transaction of a `change` that has moved a result's edge, less those inside the clue's ring.
-/// A merge skips them, but their rows may enter or leave the result with that transaction.
+/// The silent updates in the transaction of a `change` that has moved a result's edge, less those that are surely in the
+/// result before and after it. A merge skips them, but their rows may enter or leave the result with that transaction.
 pub fn silent_beside<'a>(
     change: &Event,
-    selection: &Projection,
+    selection: &Selection,
     clue: Clue,
     end: &Cut<'a>,
 ) -> impl Iterator<Item = (&'a Mark, &'a Event)> {
@@ -70,7 +70,9 @@ pub fn silent_beside<'a>(
     std::iter::from_fn(move || {
         loop {
             let mark = hits.next(&clue, end.work)?;
-            if !hits.is_inside() && mark.from == mark.to && selection.is_silent(hits.event()) {
+            // A limit's edge is a rank, and so passes rows anywhere in the ring.
+            let may_cross = selection.limit.is_some() || !hits.is_inside();
+            if may_cross && mark.from == mark.to && selection.is_silent(hits.event()) {
                 return Some((mark, hits.event()));
             }
         }

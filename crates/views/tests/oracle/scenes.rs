@@ -2,7 +2,7 @@
 
 use crate::judge::{Counts, judge};
 use crate::play::Play;
-use crate::queries::{Keys, Scope, Select};
+use crate::queries::{Keys, Order, Scope, Select};
 use crate::world::GRID;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -331,4 +331,48 @@ fn a_row_passes_from_one_result_to_the_other_between_owners_of_two_tables_that_h
     (0..2).for_each(|_| play.call(SECOND, "dedicate", "player", GUILD, []));
     // Its way leads through the home, which neither query reads, so the guild's result gets it on arrival.
     play.assert_it_hears_from(&[SECOND, FIRST]);
+}
+
+/// Bug x-silent-row-leaves. One transaction raises a row into a limit, and changes only a hidden column of the row that it
+/// pushes out.
+#[test]
+fn a_limit_removes_a_row_whose_silent_update_is_in_the_transaction_that_pushes_it_out() {
+    let calls = "
+export const stock = call(player, {}, (ctx) => {
+  for (const score of [0, 1, 2]) ctx.insert(thing, { at: { x: 250 + score, y: 50 }, score, secret: 0 });
+});
+export const rise = call(player, {}, (ctx) => {
+  ctx.insert(thing, { at: { x: 250, y: 50 }, score: 3, secret: 0 });
+});
+export const overtake = call(player, {}, (ctx) => {
+  for (const { id, score } of [...ctx.all(thing)]) {
+    if (score === 0) ctx.update(thing, id, { score: 4 });
+    if (score === 2) ctx.update(thing, id, { secret: 1 });
+  }
+});";
+    let select = Select {
+        tables: vec!["thing"],
+        scope: Scope::Rect(Point { x: 0, y: 0 }, Point { x: 500_000, y: 100_000 }),
+        secret_below: None,
+        order: Some(Order::Column { name: "score", descends: true }),
+        count: 2,
+        hides_place: false,
+        conditions: Vec::new(),
+    };
+    let mut play = Play::empty(SmallRng::seed_from_u64(0), vec![vec![select]], calls);
+    play.use_a_plain_gateway();
+    let caller = key_at_home_in(ELSEWHERE);
+    play.call(ELSEWHERE, "stock", "player", caller, []);
+    play.connect();
+    play.subscribe();
+    play.finish();
+    // Both are in one frame. The first makes the stream cache the ranks around its edge, by which it judges the second.
+    for name in ["rise", "overtake"] {
+        play.world.call(ELSEWHERE, name, "player", caller, []);
+    }
+    play.finish();
+    judge(&play, &mut Counts::default(), true).unwrap();
+    assert_eq!(crate::first_violation(&play).map(|it| it.what), None);
+    let ops = play.frames.iter().flat_map(|it| &it.frame.sections).flat_map(|it| it.ops.iter());
+    assert_eq!(ops.filter(|op| matches!(op, Ok(Op::Remove { .. }))).count(), 1);
 }
