@@ -841,6 +841,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [reports-1](bugs/reports-1-image-cannot-reach-s3.md) | The container image could not back up to S3, or restore from it | fixed |
 | [reports-5](bugs/reports-5-follower-exits-in-an-outage.md) | `log --follow` exits when the store fails for a game's object | fixed |
 | [season-10](bugs/season-10-deleted-player-outlives-keep.md) | A deleted player outlives `--keep` after a restart of all nodes | open |
+| [x-verify-on-one-core](bugs/x-verify-on-one-core.md) | `backup verify` was over five times slower than a large world plays | partly fixed |
 | [x-gaps-while-writers-move](bugs/x-gaps-while-writers-move.md) | The backup of a large world had gaps in calm play | fixed |
 | [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | fixed |
 | [season-15](bugs/season-15-new-table-cannot-be-given-up.md) | A bad publish's new table can never be given up, if an `.orIn()` or a `t.owner()` has named it | partly fixed |

@@ -16,13 +16,17 @@ A moment is made of the positions that the agent has copied by then, and not cut
 A restore adds to the consistent cut every batch, up to the moment's limits, whose last logical timestamp is below the cut's last. A call that was answered before another began is in such a batch. Nothing stored has changed, so earlier backups gain this too.
 To cut at one timestamp exactly, as frames do, would split batches, whose changes to the system state cannot be divided.
 
+That rests on the logical clocks. So a restore first adds a client's own earlier calls by their numbers. The log says of each call below which number its session had its answers. Those calls were committed before it, so they and their causes are within the limits, whatever the clocks say.
+If adding by timestamps then makes the cut inconsistent, the restore replays again and keeps only the clients' own order.
+
 ## What is left
 
-If a node's logical clock lags by more than a survey takes, an added batch may depend on one beyond the limits. The restore then replays again and takes the earlier cut, which is consistent but may have this flaw. No test reaches that path. The order also rests on the later call's having a later logical timestamp.
+The order between two sessions' calls, of which neither has read the other's rows, still rests on the logical clocks. Nothing else in the logs shows it, and only a pause of all zones for each moment could do without them.
 
 ## Test
 
 `no_moment_has_a_later_transaction_without_an_earlier_one_of_another_zone`, on the agent's core, which was seen to fail without the fix. On real processes the bug never showed: all 80 moments of one client's counting in three zones had a prefix of its calls.
+`no_moment_has_a_clients_later_call_without_its_earlier_one_although_clocks_disagree` was seen to fail without the second fix. The same scene with two clients, in `crates/backup/tests/moments/open_bugs.rs`, is expected to fail. No test reaches the second replay.
 
 ## Cost
 

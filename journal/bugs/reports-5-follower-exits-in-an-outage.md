@@ -21,7 +21,7 @@ The first case ended when the feed came to [read each transaction's own game](..
 
 ## Test
 
-`a_follower_waits_for_a_folder_that_is_away`, in `crates/zonedb/tests/cluster/backup/history.rs`. The wait for a game has no test, since it begins only after 30 s.
+`a_follower_waits_for_a_folder_that_is_away`, in `crates/zonedb/tests/cluster/backup/history.rs`. Its first step was tried by hand without the fix, and the follower exited. The wait for a game has no test, since it begins only after 30 s.
 
 ## Cost
 

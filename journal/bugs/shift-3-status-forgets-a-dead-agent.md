@@ -25,7 +25,7 @@ The first agent also leaves one note, because the two folders' receipts are alik
 
 ## Test
 
-`backup::operating::the_status_names_a_location_whose_agent_has_died_beside_another` spells one location with a slash at its end, and restarts the node. It was seen to fail without the fix, and the finder's script holds. `a_folder_is_reported_with_the_host_that_first_wrote_to_it` covers the names of two folders with one path.
+`backup::operating::the_status_names_a_location_whose_agent_has_died_beside_another` spells one location with a slash at its end, and restarts the node. It was seen to fail without the fix, and the finder's script holds. `a_folder_is_reported_with_the_host_that_first_wrote_to_it` covers the names of two folders with one path. Two real agents with such folders were run by hand. The dead one was not named without the fix, and with it was named also after a restart of the node.
 
 ## Cost
 

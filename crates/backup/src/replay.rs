@@ -4,17 +4,18 @@
 //! forward for another's sake are applied in turn.
 
 use crate::reader::Found;
-use crate::store::in_parallel;
+use crate::store::{in_parallel, on_cores};
 use crate::{Backup, Error, Store};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Mutex;
 use zonedb_format::backup::objects::{Base, Defect, GameRef, Landmark, Limit, Point, Segment, segment_name};
 use zonedb_format::log::Batch;
+use zonedb_format::shard::calls::Called;
 use zonedb_format::shard::mail::Envelope;
+use zonedb_format::shard::system_change::SystemChange;
 use zonedb_model::planted::Bug;
 use zonedb_model::schema::Game;
-use zonedb_model::{Frontier, Grid, Position, ShardId, codec, rare};
+use zonedb_model::{Frontier, Grid, Key, Position, SessionId, ShardId, codec, rare};
 use zonedb_shard::{Prerequisite, Shard};
 
 /// Why a point cannot be restored.
@@ -33,6 +34,17 @@ pub enum Culprit {
     Base(u64),
     /// By its version.
     Game(u64),
+}
+
+/// What a cut must have beside the causes of its transactions.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Order {
+    /// All that ran before them, and all that the next kind has.
+    Time,
+    /// The calls that the same client had made before, and that had been answered.
+    Client,
+    /// Nothing.
+    Causes,
 }
 
 pub type Attempt<T> = Result<T, Failure>;
@@ -114,7 +126,7 @@ impl Backup<'_> {
         let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
         let tracks = shards.iter().map(|_| Track::default()).collect();
-        let mut replay = Replay { grid, threads, shards, tracks, bounds: Bounds::default() };
+        let mut replay = Replay { grid, is_parallel: threads > 1, shards, tracks, bounds: Bounds::default() };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         let read = |number: &u64| {
             let mut segment = self.segment_with(sequel, *number)?;
@@ -141,13 +153,20 @@ fn decode_batches(encoded: &[u8]) -> Option<Vec<Batch>> {
         .collect()
 }
 
+fn calls_in(batch: &Batch) -> impl Iterator<Item = Called> {
+    codec::each(&batch.system_state).map_while(Result::ok).filter_map(|change| match change {
+        SystemChange::Called(_, call) => Some(call),
+        _ => None,
+    })
+}
+
 /// A dependency, after the shard that has it and the shard that must meet it.
 type Wanted = (ShardId, ShardId, Prerequisite);
 
 /// Every shard of a world, each with the batches that have been read and not yet applied.
 pub struct Replay {
     pub grid: Grid,
-    threads: usize,
+    is_parallel: bool,
     pub shards: Vec<Shard>,
     /// By shard.
     tracks: Vec<Track>,
@@ -164,6 +183,8 @@ pub struct Bounds {
     pub recent_from: u64,
     /// The shards whose stored logs may end early.
     pub stopped: Vec<ShardId>,
+    /// Whether the recent batches' calls are noted, as [`Replay::level`] needs.
+    pub notes_calls: bool,
 }
 
 /// What a replay keeps beside one shard's state.
@@ -175,6 +196,8 @@ struct Track {
     reads: Frontier,
     /// By receiver: the last envelope that it has forgotten, if the cut may still lack its taking.
     forgotten: BTreeMap<ShardId, Prerequisite>,
+    /// By session: the number below which its calls had been answered when it made a recent one here.
+    answered: BTreeMap<(Key, SessionId), u64>,
     /// The envelopes to stopped shards that it has recently forgotten.
     taken_by_stopped: Vec<Envelope>,
 }
@@ -200,6 +223,12 @@ impl Bounds {
                 if self.stopped.contains(&envelope.to) {
                     track.taken_by_stopped.push(envelope);
                 }
+            }
+        }
+        if segment >= self.recent_from && self.notes_calls {
+            for call in calls_in(&batch) {
+                let below = track.answered.entry((call.caller, call.session)).or_default();
+                *below = call.keep_from.max(*below);
             }
         }
         if shard.apply(&batch).is_err() {
@@ -257,14 +286,12 @@ impl Replay {
         &mut self,
         is_due: impl Fn(&Bounds, usize, Position, Option<&(u64, Batch)>) -> bool + Sync,
     ) -> Attempt<bool> {
-        let Self { shards, tracks, bounds, threads, .. } = self;
+        let Self { shards, tracks, bounds, is_parallel, .. } = self;
         let is_due = |shard: &Shard, track: &Track| {
             is_due(bounds, shard.id().0.into(), shard.position(), track.queue.front())
         };
         let due = shards.iter_mut().zip(tracks).filter(|(shard, track)| is_due(shard, track));
-        let due = Vec::from_iter(due.map(Mutex::new));
-        let applied = in_parallel(*threads, &due, |it| {
-            let (shard, track) = &mut *it.lock().expect("only one thread takes this lock");
+        let applied = on_cores(*is_parallel, due.collect(), |(shard, track)| {
             while is_due(shard, track) {
                 bounds.apply_next(shard, track)?;
             }
@@ -309,19 +336,19 @@ impl Replay {
     }
 
     /// The dependencies of these shards that are not met, and those that are `lost`.
-    fn unmet(&self, dependents: &[usize], lost: &[Wanted]) -> Vec<Wanted> {
+    fn unmet(&self, dependents: Vec<usize>, lost: &[Wanted]) -> Vec<Wanted> {
         let (shards, tracks) = (Vec::from_iter(self.shards.iter().map(Shard::cut_view)), &self.tracks);
         let is_open = |wanted: &Wanted| {
             let (of, on, what) = *wanted;
             lost.contains(wanted) || !shards.get(usize::from(on.0)).is_some_and(|it| it.meets(of, what))
         };
-        let of_one = |&index: &usize| {
+        let of_one = |index: usize| {
             let (shard, Track { reads, forgotten, .. }) = (&shards[index], &tracks[index]);
             let reads = reads.iter().map(|(on, position)| (on, Prerequisite::Reached(position)));
             let all = shard.dependencies().into_iter().chain(reads).chain(forgotten.clone());
             Vec::from_iter(all.map(|(on, what)| (ShardId(index as u16), on, what)).filter(is_open))
         };
-        in_parallel(self.threads, dependents, of_one).concat()
+        on_cores(self.is_parallel, dependents, of_one).concat()
     }
 
     /// Applies the queued batches that were copied before the point's survey began.
@@ -339,7 +366,7 @@ impl Replay {
         self.advance(point)?;
         // By the same reasoning, the positions have the takings of all that has been forgotten so far, unless they are lost.
         self.tracks.iter_mut().for_each(|it| it.forgotten.clear());
-        let mut lost = self.unmet(&Vec::from_iter(0..self.shards.len()), &[]);
+        let mut lost = self.unmet(Vec::from_iter(0..self.shards.len()), &[]);
         self.index_of(ShardId(point.positions.len().saturating_sub(1) as u16));
         self.step_all(|bounds, index, at, next| {
             point.positions.get(index).is_some_and(|end| at < *end)
@@ -365,13 +392,17 @@ impl Replay {
         self.meet_dependencies(&lost)
     }
 
-    /// Adds to a consistent cut every batch that ended before its last transaction ran, so that it has no call without those
-    /// that had been answered by then. The shards were surveyed at different times, and such calls need not depend on each other.
+    /// Adds batches to a consistent cut, so that it has no call without those that had been answered by then. The shards were
+    /// surveyed at different times, and such calls need not depend on each other.
     ///
     /// Returns whether the cut is still consistent. It may not be if a node's logical clock was behind by more than a survey takes.
-    pub fn level(&mut self) -> Attempt<bool> {
+    pub fn level(&mut self, order: Order) -> Attempt<bool> {
         // It would hide that bug in the cut on which a restore falls back.
-        if Bug::CutIgnoresAcks.is_planted() {
+        if order == Order::Causes || Bug::CutIgnoresAcks.is_planted() {
+            return Ok(true);
+        }
+        let Some(late) = self.add_answered_calls()? else { return Ok(false) };
+        if order == Order::Client {
             return Ok(true);
         }
         loop {
@@ -381,8 +412,42 @@ impl Replay {
                 index < bounds.limits.len()
                     && next.is_some_and(|(_, it)| Some(it.stamp) < last && !bounds.is_late(index, it))
             })?;
-            if !has_moved || !self.meet_dependencies(&[])? {
+            if !has_moved || !self.meet_dependencies(&[])? || self.add_answered_calls()? != Some(late) {
                 return Ok(!has_moved);
+            }
+        }
+    }
+
+    /// Adds to a consistent cut each call whose client had its answer when it made one that is in the cut. That needs no clock.
+    ///
+    /// Returns how many such calls are beyond the limits, unless the cut is no longer consistent. A call that had been answered
+    /// before the point's positions is within them, with all its causes. One that its client had given up need not be.
+    fn add_answered_calls(&mut self) -> Attempt<Option<usize>> {
+        loop {
+            let mut answered = BTreeMap::new();
+            for (session, below) in self.tracks.iter().flat_map(|it| &it.answered) {
+                answered.entry(*session).and_modify(|it| *it = *below.max(it)).or_insert(*below);
+            }
+            let is_answered = |it: &Called| {
+                answered.get(&(it.caller, it.session)).is_some_and(|below| it.ran.number < *below)
+            };
+            let find = |index: usize| {
+                let (mut end, mut late) = (Position(0), 0);
+                for (_, batch) in &self.tracks[index].queue {
+                    match calls_in(batch).filter(is_answered).count() {
+                        count if self.bounds.is_late(index, batch) => late += count,
+                        0 => {}
+                        _ => end = batch.last(),
+                    }
+                }
+                (end, late)
+            };
+            let found = on_cores(self.is_parallel, Vec::from_iter(0..self.tracks.len()), find);
+            if !self.step_all(|_, index, at, _| at < found[index].0)? {
+                return Ok(Some(found.iter().map(|(_, late)| late).sum()));
+            }
+            if !self.meet_dependencies(&[])? {
+                return Ok(None);
             }
         }
     }
@@ -394,7 +459,7 @@ impl Replay {
         let mut moved = vec![true; self.shards.len()];
         while moved.contains(&true) {
             let dependents = Vec::from_iter((0..moved.len()).filter(|index| moved[*index]));
-            let wanted = self.unmet(&dependents, lost);
+            let wanted = self.unmet(dependents, lost);
             for track in &mut self.tracks {
                 (track.reads, track.forgotten) = Default::default();
             }

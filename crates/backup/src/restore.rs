@@ -1,7 +1,7 @@
 //! Choosing a restore point and rebuilding the world at it. Nothing here changes a cluster.
 
 use crate::holes::Holes;
-use crate::replay::{Attempt, Culprit, Failure, no_point};
+use crate::replay::{Attempt, Culprit, Failure, Order, no_point};
 use crate::{Backup, Error, Result, show_time};
 use zonedb_format::backup::objects::{Landmark, Point, Segment};
 use zonedb_format::map::Issuers;
@@ -234,6 +234,7 @@ impl Backup<'_> {
                 let mut holes = (!stopped.is_empty()).then(|| Holes::new(self, sequel, base)).transpose()?;
                 let mut replay = self.replay(world.grid, base, (sequel, number), |replay, _| {
                     (replay.bounds.recent_from, replay.bounds.stopped) = (recent_from, stopped.to_vec());
+                    replay.bounds.notes_calls = true;
                     holes.iter_mut().try_for_each(|it| it.cross(replay, point, false))?;
                     replay.advance(point)
                 })?;
@@ -241,14 +242,13 @@ impl Backup<'_> {
                 replay.bounds.limits.clone_from(&segment.limits);
                 replay.settle(point).map(|is_consistent| (replay, is_consistent))
             };
-            let replayed = settle().and_then(|(mut replay, is_consistent)| {
-                if !is_consistent || replay.level()? {
-                    return Ok((replay, is_consistent));
-                }
-                // A replay cannot go back.
-                drop(replay);
-                settle()
-            });
+            // A replay cannot go back, so each weaker order needs a new one.
+            let level = |order| -> Attempt<_> {
+                let (mut replay, is_consistent) = settle()?;
+                Ok((!is_consistent || replay.level(order)?).then_some((replay, is_consistent)))
+            };
+            let mut orders = [Order::Time, Order::Client, Order::Causes].into_iter();
+            let replayed = orders.find_map(|it| level(it).transpose()).expect("the last order adds nothing");
             match replayed {
                 Ok((mut replay, is_consistent)) => {
                     let taken = replay.taken_by_stopped();

@@ -2,6 +2,7 @@
 
 use crate::Result;
 use bytes::Bytes;
+use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
@@ -119,6 +120,19 @@ pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(
     });
     results.sort_unstable_by_key(|(index, _)| *index);
     results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// The same for work that never waits. Its steps are many and short, so it has a pool with a thread for each core.
+pub fn on_cores<T: Send, R: Send>(
+    is_parallel: bool,
+    items: Vec<T>,
+    work: impl Fn(T) -> R + Send + Sync,
+) -> Vec<R> {
+    match is_parallel && items.len() > 1 {
+        // One zone may have far more to do than its neighbours.
+        true => items.into_par_iter().with_max_len(1).map(work).collect(),
+        false => items.into_iter().map(work).collect(),
+    }
 }
 
 /// A store in this process's memory, for a backup that is used at once and then dropped.

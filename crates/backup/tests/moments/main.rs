@@ -959,3 +959,35 @@ fn no_moment_has_a_later_transaction_without_an_earlier_one_of_another_zone() {
         assert!(rows[..found.len()].iter().all(|key| found.contains(key)), "at {time:?}");
     }
 }
+
+/// Bug k-cut-order. The same for one client's calls, where the later call has the earlier logical timestamp.
+#[test]
+fn no_moment_has_a_clients_later_call_without_its_earlier_one_although_clocks_disagree() {
+    check_order_of_calls(Some(key_at(0, 5)));
+}
+
+/// Calls take turns in the two zones, whose clocks differ. Without `only_caller`, each zone's are of another client.
+fn check_order_of_calls(only_caller: Option<Key>) {
+    let mut rig = Rig::new();
+    (rig.lag, rig.only_caller) = (SECOND / 2, only_caller);
+    (0..2).for_each(|zone| rig.plant(key_at(zone, 0), zone));
+    for n in 1..=110 {
+        rig.early_answer = Some(rig.survey().replicas.remove(0));
+        (0..2).for_each(|zone| rig.push(zone, key_at(zone, 0), i32::from(zone) * 1000 + n));
+        rig.step();
+    }
+    rig.run(3);
+    let mut counts = Vec::new();
+    for time in rig.verify().unwrap().moments {
+        let restored = rig.restore(Target::At(time)).unwrap();
+        let count = |row: zonedb_model::Row| row.cells.place().location().unwrap().point.x % 1000;
+        if let [earlier, later] = Vec::from_iter(zonedb_shard::rows_at_cut(&restored.shards).map(count))[..] {
+            assert!(
+                earlier >= later,
+                "at {time:?} it has call {later} of zone 1, and only {earlier} of zone 0"
+            );
+            counts.push(later);
+        }
+    }
+    assert!(counts.iter().any(|it| (1..110).contains(it)) && counts.last() == Some(&110), "{counts:?}");
+}

@@ -85,6 +85,10 @@ pub struct Rig {
     pub lost: Option<ShardId>,
     /// The snapshot of this shard is not ready yet.
     pub slow_snapshot: Option<ShardId>,
+    /// How far zone 1's clock is behind.
+    pub lag: Duration,
+    /// One session of this player makes every call, each when the one before has been answered.
+    pub only_caller: Option<Key>,
     /// The node answers nothing.
     pub is_silent: bool,
     /// By shard: its earlier writers' last transaction, when that ran, and when the present writer took over.
@@ -155,6 +159,8 @@ impl Rig {
             known_commit: None,
             lost: None,
             slow_snapshot: None,
+            lag: Duration::ZERO,
+            only_caller: None,
             is_silent: false,
             takeovers: BTreeMap::new(),
             withholds_logs: false,
@@ -246,7 +252,7 @@ impl Rig {
         input(
             shard,
             &mut Context {
-                wall: self.wall,
+                wall: crate::before(self.wall, self.lag * zone.into()),
                 ticks_from: None,
                 game_version,
                 schema,
@@ -283,13 +289,17 @@ impl Rig {
 
     fn call(&mut self, from: Key, args: Cells) {
         let call = Call {
-            id: CallId { caller: from, session: SessionId(1), number: self.wall.0 },
+            id: CallId {
+                caller: self.only_caller.unwrap_or(from),
+                session: SessionId(1),
+                number: self.wall.0,
+            },
             row: RowId::new(TableId(0), from),
             name: "sow".into(),
             args,
             after: None,
             arrival: None,
-            settled_below: 0,
+            settled_below: self.only_caller.map_or(0, |_| self.wall.0),
             born: self.wall,
             searched: None,
             game_version: self.map.game_version,
