@@ -163,7 +163,12 @@ impl Backup<'_> {
     /// The point that `target` means. Otherwise it gives the reason why there is none, and the point before it.
     fn choose(&self, target: Target) -> Result<std::result::Result<Landmark, (String, Option<Landmark>)>> {
         let Some(newest) = self.catalog()?.and_then(|catalog| catalog.newest) else {
-            return Ok(Err(("the backup has no intact restore point".into(), None)));
+            let why = "the backup has no intact restore point";
+            return match self.last.map(|last| self.segment(last)) {
+                Some(Err(Failure::Flaw(cause, _))) => Ok(Err((format!("{why}, and {cause}"), None))),
+                Some(Err(Failure::Error(error))) => Err(error),
+                _ => Ok(Err((why.into(), None))),
+            };
         };
         let expired = || ("that is before the oldest moment in the backup".to_owned(), None);
         Ok(match target {

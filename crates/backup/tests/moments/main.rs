@@ -991,3 +991,15 @@ fn check_order_of_calls(only_caller: Option<Key>) {
     }
     assert!(counts.iter().any(|it| (1..110).contains(it)) && counts.last() == Some(&110), "{counts:?}");
 }
+
+#[test]
+fn a_restore_names_the_damaged_segment_that_had_the_only_moment() {
+    let mut rig = Rig::new();
+    let timeline = rig.start_world(5);
+    while rig.backup().restore(Target::Latest).is_err() {
+        rig.step();
+    }
+    let last = zonedb_format::backup::objects::segment_name(rig.backup().last_segment().unwrap());
+    rig.store.objects().insert(format!("{timeline}/{last}"), Bytes::new());
+    assert!(refusal(&rig, Target::Latest).contains(&format!("`{last}` is truncated or damaged")));
+}

@@ -171,6 +171,8 @@ async fn a_restore_is_refused_before_it_changes_anything() {
     let mut agent = store.agent(&live);
     agent.start();
     backed_up_past(&live, now() + Duration::from_secs(1)).await;
+    // That may have been the first moment, and one must be left when the last segment is damaged.
+    backed_up_past(&live, now()).await;
     agent.kill();
 
     let refusal = stderr_of_failure(store.cli(Some(&live), &["restore"]).await);
