@@ -619,7 +619,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [ember-5](bugs/ember-5-slow-disk-prevents-demotion.md) | A disk that is slow, and not hung, still prevents a demotion | fixed |
 | [vault-5](bugs/vault-5-retyped-struct-stops-the-loader.md) | A retyped struct stopped the guide's loader for good | fixed |
 | [ember-1](bugs/ember-1-short-stall-ends-a-stop.md) | A short stall of the third node ended an orderly stop before its demotions | fixed |
-| [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | fixed |
+| [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | partly fixed |
 | [sieve-1](bugs/sieve-1-short-stop-stalls-a-tick-of-many-rows.md) | A short stop stalls a costly tick of many rows for minutes | fixed |
 | [sieve-2](bugs/sieve-2-moving-row-behind-a-failing-one.md) | A row that moves in each period, behind a row that always fails, never has its tick again | fixed |
 

@@ -75,6 +75,13 @@ A true adoption beside a B that never stood leaves the same input, so the manual
 
 ## A stopping voter releases a stalled one
 
+**This rule was built, and then undone.** [Its patch](healing-release.patch) applies to the commit that adds this paragraph. An independent tester of healing (a model) found sequences of orderly stops beside a dead machine that had healed without it, and now waited for an operator:
+
+- A node that had started under 5 s ago released a machine that had long been dead, since it goes by its own watching. Stopping both running nodes and starting them then left every zone waiting, in five runs of five.
+- C fell silent, A was stopped and started, and B was restarted before A was ready. That waited in seven runs of seven.
+
+Both have fixes to try. But the cost at the end of this section has none, and it breaks a row of the manual's table. The stall that the rule covers ends by itself when the stopped node returns. Several of its bounds in the model had not ended either.
+
 A stops in order while C is silent, so C is demoted. If C is dead, A must be able to restart with B. If C only stalls, B and C must be able to go on without A ([ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md)).
 The third pair of histories above forbids both in general, because A's disk would still say that C is demoted. But a voter that stops in order can write something else first.
 
@@ -134,7 +141,7 @@ Each pair gives the running nodes the same disks, clocks and packets. No code wa
 | C is demoted and dead. B is down for a while and returns, and A reboots | B is given up for good, and A and C commit. C dies, A's disk goes back, and B starts on its old folder |
 | C is demoted and dead. A reboots, while B is frozen and then wakes | A clone of B starts on A's word and commits with it. A's disk goes back, and the frozen B wakes |
 
-Only C could tell the last two apart, and waiting for it is what stopped release 0.4. A [release](#a-stopping-voter-releases-a-stalled-one) removes one reason to use `--for-good`.
+Only C could tell the last two apart, and waiting for it is what stopped release 0.4.
 
 ## Evidence
 

@@ -1,6 +1,6 @@
 # ember-2: An orderly stop demoted a node that only stalled, and the world then stood
 
-**Status:** fixed
+**Status:** partly fixed
 **Class:** hang or crash
 
 ## How it showed
@@ -15,18 +15,20 @@ A stop makes a demotion urgent after 0.5 s of silence, and it ended as soon as t
 ## Fix
 
 The node also stays while a demoted voter answers, until its promotion has committed, and while that voter has been silent for less than 3 s (`awaits_promotion`). It does not wait for one that has said that it stops, or whose address has refused.
-Promotions count as progress, as demotions do, so that a large world has time for them.
+Promotions count as progress, as demotions do, so that a large world has time for them. Only the end of a stop has changed, so the models have not.
 
-That left stalls of over 3 s, which the stopping node cannot tell from a death. It now *releases* the demoted voter as it exits, so that the third node can count that voter again. [The entry on healing](../healing.md#a-stopping-voter-releases-a-stalled-one) has the rule and its model.
+## What is left
+
+A stall of more than 3 s that begins before the stop would have ended, which is about 0.2 s after the signal, still has this outcome. The stopping node cannot tell it from a machine's death, and must demote a dead one in order to restart.
+Release 0.5 demoted neither if the silence began after the signal, and so failed at the death instead.
+
+A later attempt at longer stalls had the stopping node *release* the demoted voter. [It was undone](../healing.md#a-stopping-voter-releases-a-stalled-one), since orderly restarts beside a dead machine then needed an operator.
 
 ## Cost
 
 A stop beside a machine that has just fallen silent lasts until 3 s after that, where it took about 0.7 s.
-If that machine is really dead, and the third node restarts before the stopped one is back and has caught up, their shards wait for `zonedb stop-waiting`. They used to heal once both were up.
-That takes a stop that ends within 5 s of a silent death, and a second restart during it. One stall during a stop is the more ordinary history, and [the two cannot both heal](../healing.md#a-stopping-voter-releases-a-stalled-one).
-The release is a new message and a new field on disk, so it takes cluster version 4.
 
 ## Test
 
-`a_node_that_stalls_during_a_stop_counts_afterwards` in `crates/node/tests/node/healing.rs` has stalls of 0.5 to 20 s. The four tests after it cover an old disk, the end of a release and the operator's word.
-The long stalls and those four were not run without the fix. The finder's script, with a stall of 5 s, holds (three stops).
+`a_node_that_stalls_during_a_stop_counts_afterwards` in `crates/node/tests/node/healing.rs` has stalls of 0.5 to 2.5 s, and failed without the fix. The finder's script holds with stalls of 0.7 and 1 s (three stops each).
+[`ember/2_long_stall_during_a_stop.py`](../../testing/known-bugs/ember/2_long_stall_during_a_stop.py) is the finder's script with a stall of 5 s, and is expected to fail.

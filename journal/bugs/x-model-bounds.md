@@ -119,7 +119,7 @@ These ran to their end on `5362233a`, and hold. They took about two and a half h
 
 ## Moves in larger groups, and releases
 
-Places 66 to 80 are for [quorum-3](quorum-3-restart-during-a-repair.md) and the newcomer of [quorum-5](quorum-5-move-within-a-machine.md), and places 81 to 91 for [releases](../healing.md#a-stopping-voter-releases-a-stalled-one). These ran to their end, and hold:
+Places 66 to 80 are for [quorum-3](quorum-3-restart-during-a-repair.md) and the newcomer of [quorum-5](quorum-5-move-within-a-machine.md), and places 81 to 91 were for [releases](../healing.md#a-stopping-voter-releases-a-stalled-one), which have been undone. These ran to their end, and hold:
 
 | Place | 66 | 67 | 68 | 69 | 72 | 76 | 81 | 82 | 87 | 88 | 89 | 91 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

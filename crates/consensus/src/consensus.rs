@@ -137,7 +137,6 @@ impl Consensus {
             is_doubted: self.provenance.doubt.is_some(),
             has_started: self.has_started(),
             is_sound: self.is_sound(),
-            has_outlived_release: crate::restart::has_outlived_release(self),
             group: self.group,
             replica: self.id,
             term: self.term(),
@@ -187,7 +186,6 @@ impl Consensus {
                 self.on_ballot(host, from, term, trial, granted)
             }
             ReplicaMessage::TakeOver { term } => self.on_take_over(host, term),
-            ReplicaMessage::Release { demoted } => crate::restart::take_release(self, host, from, demoted),
             ReplicaMessage::Tail { after, records, end } => self.on_tail(host, from, after, records, end),
             ReplicaMessage::Offer { .. }
             | ReplicaMessage::Fetch { .. }

@@ -2,9 +2,9 @@
 //!
 //! It stands apart from the replica so that `tests/membership` can model-check this very code.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use zonedb_format::members::{GroupMember, Members};
-use zonedb_format::replication::{DiskState, RecoveryResponse};
+use zonedb_format::replication::RecoveryResponse;
 use zonedb_model::NodeId;
 use zonedb_model::planted::Bug;
 
@@ -14,10 +14,6 @@ pub struct Hearing {
     /// The highest of all that was heard.
     sum: RecoveryResponse,
     is_second_round: bool,
-    /// The witnesses whose last answer said that they have let another voter count the demoted one.
-    releasers: BTreeSet<GroupMember>,
-    /// The first round ended without a voter that may hold the listener's release.
-    has_skipped_a_holder: bool,
 }
 
 /// What a witness's answer is worth.
@@ -92,10 +88,6 @@ impl Hearing {
             false => Credit::Unproven,
         };
         self.heard.insert(witness, credit);
-        match recovery_response.disk {
-            DiskState::HasReleased => self.releasers.insert(witness),
-            _ => self.releasers.remove(&witness),
-        };
         let sum = &mut self.sum;
         sum.term = sum.term.max(recovery_response.term);
         let RecoveryResponse { end, settled, mut proposed, .. } = recovery_response;
@@ -132,7 +124,6 @@ impl Hearing {
     pub fn begin_second_round(&mut self, me: GroupMember) -> bool {
         let begins = !std::mem::replace(&mut self.is_second_round, true);
         if begins {
-            self.has_skipped_a_holder = self.releasers.contains(&me) && !self.has_heard_all_that_count();
             self.forget_all_but(me);
         }
         begins
@@ -141,17 +132,6 @@ impl Hearing {
     /// Whether a voter may have forgotten that it won with the listener's vote. Its other voters may have answered before that.
     pub fn has_heard_a_doubted_voter(&self) -> bool {
         self.voters().any(|it| self.is_doubted(it))
-    }
-
-    /// See [`Self::begin_second_round`]. After a release, the demoted voter may help to commit until the third has answered.
-    pub fn needs_second_round(&self) -> bool {
-        self.has_heard_a_doubted_voter() || !self.releasers.is_empty()
-    }
-
-    /// Whether they have answered in each round. No release of the listener's is then still held, or has been used unknown to it.
-    pub fn has_heard_all_that_count(&self) -> bool {
-        !self.has_skipped_a_holder
-            && self.memberships().flat_map(Members::counted).all(|it| self.has_heard(it))
     }
 
     /// A later process has taken over `node`, so it must be heard again. What the earlier one said still counts.
@@ -237,17 +217,6 @@ impl Hearing {
                 .any(is_alone)
     }
 
-    /// The demoted voter, if another may have released it, and no sound witness can say what came of that.
-    fn released_voter(&self, me: GroupMember, members: &Members) -> Option<GroupMember> {
-        let has_not_released =
-            |it| self.has_heard(it) && !self.is_doubted(it) && !self.releasers.contains(&it);
-        members.demoted.filter(|_| {
-            members.seats() == 3
-                && !members.counted().all(has_not_released)
-                && !members.counted().all(|it| it == me || self.is_sound(it) && has_not_released(it))
-        })
-    }
-
     /// The listener's own recovery response must have been added.
     pub fn is_enough(&self, outlook: &Outlook) -> bool {
         let trusts_itself = Bug::StartOnDoubtedMajority.is_planted()
@@ -258,12 +227,6 @@ impl Hearing {
         let Outlook { me, disk, founders, mapped, is_beside, .. } = *outlook;
         let is_voter = self.voters().any(|it| it == me);
         let may_hide_a_commit = |members: &Members| match disk {
-            OwnDisk::VouchedFor if is_voter => {
-                self.released_voter(me, members).is_some_and(|it| !self.is_excused(outlook, it))
-            }
-            OwnDisk::Unproven if is_voter && self.released_voter(me, members).is_some() => {
-                self.lacks_witnesses(outlook, &members.with_demoted(None))
-            }
             OwnDisk::VouchedFor | OwnDisk::New => false,
             OwnDisk::Unproven if !is_voter => members.could_go_on_with(|it| self.is_doubted(it)),
             OwnDisk::Unproven | OwnDisk::Doubted => self.lacks_witnesses(outlook, members),
@@ -432,7 +395,10 @@ mod tests {
     }
 
     fn undoubted() -> RecoveryResponse {
-        RecoveryResponse { disk: DiskState::Undoubted, ..RecoveryResponse::default() }
+        RecoveryResponse {
+            disk: zonedb_format::replication::DiskState::Undoubted,
+            ..RecoveryResponse::default()
+        }
     }
 
     /// Replica 1 may have committed with 2 alone, and gone back since.

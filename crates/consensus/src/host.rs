@@ -90,9 +90,6 @@ pub trait View {
     /// Whether an operator has named a node as away, and it has not been heard of since.
     fn is_waived(&self, node: NodeId) -> bool;
 
-    /// Whether the node has stored a release of this group's demoted voter.
-    fn has_released(&self) -> bool;
-
     /// The first version that this process gives its disk.
     fn first_version(&self) -> DiskVersion;
     fn next_write(&self) -> WriteId;

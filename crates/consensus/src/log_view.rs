@@ -16,8 +16,6 @@ pub struct LogView<'a> {
     pub has_started: bool,
     /// It has every commit that its node ever acknowledged.
     pub is_sound: bool,
-    /// Its node may forget that an earlier process has released the group's demoted voter.
-    pub has_outlived_release: bool,
     /// The last index that this replica knows to have committed.
     pub committed: u64,
     pub(crate) log: &'a Log,

@@ -32,9 +32,6 @@
 //! no witness, and does not wait for the voters that the operator has named as away. That word stays in the process's memory, so
 //! no old disk can bring it back. No word stands in for a doubted replica's witnesses.
 //!
-//! A voter of three that stops beside a demoted one that may only be stalling *releases* it: the third may count that voter until
-//! the first inquires. The first stores that beforehand, and until it has inquired and caught up its answers excuse no demoted voter.
-//!
 //! Whether it has heard enough is decided in `hearing.rs`.
 
 use crate::Log;
@@ -75,10 +72,6 @@ pub struct Standing {
     rests_on_a_word: bool,
     /// The nodes that an operator has said will never start on their folders again.
     gone_for_good: Vec<NodeId>,
-    /// The voter that has released a demoted one, and that one.
-    release: Option<(GroupMember, GroupMember)>,
-    /// Every voter that counts has answered the inquiry that it last concluded.
-    has_heard_all: bool,
     pub founding: Founding,
     /// The doubt that each other replica named when it last inquired, and when that was.
     askers: BTreeMap<GroupMember, (Option<Doubt>, Moment)>,
@@ -111,8 +104,6 @@ impl Standing {
             voucher: None,
             rests_on_a_word: false,
             gone_for_good: Vec::new(),
-            release: None,
-            has_heard_all: false,
             founding: Founding::default(),
             askers: BTreeMap::new(),
         }
@@ -165,12 +156,11 @@ impl Inquiry {
 }
 
 impl Consensus {
-    fn recovery_response(&self, host: &impl View) -> RecoveryResponse {
+    fn recovery_response(&self) -> RecoveryResponse {
         let log = self.log();
         let (settled, proposed) = (log.settled_members().clone(), log.proposed_members().to_vec());
         let disk = match self.provenance.doubt {
             Some(_) => DiskState::DoubtedUnlessSound,
-            None if host.has_released() => DiskState::HasReleased,
             None => DiskState::Undoubted,
         };
         RecoveryResponse {
@@ -235,24 +225,17 @@ impl Consensus {
         self.standing.gone_for_good = union(std::mem::take(&mut self.standing.gone_for_good), lost.into());
     }
 
-    /// Counts the demoted voter again, for as long as the voters that are gone for good, or one that has released it, leave no
-    /// majority without it.
+    /// Counts the demoted voter again, for as long as the voters that are gone for good leave no majority without it.
     ///
     /// Any two majorities of all the voters meet, so that is safe while no disk goes back. But those voters' folders still take it
     /// for demoted. If one came back, it would let a disk that has gone back to this time start without the latest calls.
     pub(crate) fn review_reinstatement(&mut self, host: &mut impl Host) {
         self.standing.gone_for_good.retain(|it| host.is_waived(*it));
         let (members, gone) = (self.log().members(), &self.standing.gone_for_good);
-        let reinstated = members.demoted.filter(|demoted| {
-            !members
-                .has_majority(|it| !gone.contains(&it.node) && self.standing.release != Some((it, *demoted)))
-        });
+        let reinstated = members.demoted.filter(|_| !members.has_majority(|it| !gone.contains(&it.node)));
         if self.raft.mut_store().reinstate(reinstated) {
             if reinstated.is_some() {
-                match self.standing.release {
-                    Some(_) => rare!("node: a release made a demoted voter count"),
-                    None => rare!("node: an operator's word made a demoted voter count"),
-                }
+                rare!("node: an operator's word made a demoted voter count");
                 // The others have restarted without telling the demoted voter, so it may hold votes that they have forgotten.
                 self.stand_down(host);
             }
@@ -272,7 +255,6 @@ impl Consensus {
     /// A later process has taken over `other`, and may lack what the earlier one had. So no answer, acknowledgement or ballot
     /// of that one counts any longer.
     pub fn forget_word_of(&mut self, other: NodeId) {
-        self.standing.release.take_if(|(releaser, _)| releaser.node == other);
         if let Some(inquiry) = &mut self.standing.inquiry {
             inquiry.hearing.forget(other);
         }
@@ -304,11 +286,7 @@ impl Consensus {
         doubt: Option<Doubt>,
     ) {
         self.standing.askers.insert(from, (doubt, host.now()));
-        self.standing.release.take_if(|(releaser, _)| releaser.node == from.node);
-        if self.has_started() {
-            self.review_reinstatement(host);
-        }
-        let mut recovery_response = Box::new(self.recovery_response(host));
+        let mut recovery_response = Box::new(self.recovery_response());
         if self.may_yet_be_doubted(host) {
             recovery_response.disk = DiskState::DoubtedUnlessSound;
         }
@@ -385,10 +363,7 @@ impl Consensus {
         for witness in witnesses {
             host.watch(witness.node);
             if host.is_up(witness.node) || host.has_stopped(witness.node) {
-                // The demoted voter must learn whether the process that holds a release has been superseded.
-                let (message, needs_crash_vector) =
-                    (ReplicaMessage::Inquiry { nonce, life, doubt }, host.has_released());
-                host.emit(Output::Send { to: witness, message, needs_crash_vector, is_urgent: true });
+                self.tell(host, witness, ReplicaMessage::Inquiry { nonce, life, doubt });
             }
         }
     }
@@ -439,14 +414,14 @@ impl Consensus {
     }
 
     fn try_to_conclude(&mut self, host: &mut impl Host) {
-        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response(host));
+        let (me, own) = (GroupMember { replica: self.id, node: host.me() }, self.recovery_response());
         // A peer in another group may be the only one to know that this disk has gone back.
         let is_checked = self.provenance.doubt.is_some() || host.is_disk_checked();
         let Some(mut inquiry) = self.standing.inquiry.take() else { return };
         inquiry.follow_map(me, host.placement().committed_voters());
         inquiry.hear(me, inquiry.nonce, own);
         let (is_enough, has_a_doubt, rests_on_a_word) = self.judge(host, &inquiry, |hearing, outlook| {
-            let has_a_doubt = outlook.disk == OwnDisk::Doubted || hearing.needs_second_round();
+            let has_a_doubt = outlook.disk == OwnDisk::Doubted || hearing.has_heard_a_doubted_voter();
             (is_checked && hearing.is_enough(outlook), has_a_doubt, hearing.rests_on_a_word(outlook))
         });
         if !is_enough {
@@ -456,7 +431,6 @@ impl Consensus {
             self.inquire(host);
         } else {
             self.standing.rests_on_a_word = rests_on_a_word;
-            self.standing.has_heard_all = inquiry.hearing.has_heard_all_that_count();
             if rests_on_a_word {
                 rare!("node: an operator's word ended a wait for a doubted voter");
             }
@@ -556,27 +530,6 @@ impl Consensus {
     }
 }
 
-/// `from` is stopping, and lets this replica count the demoted voter.
-pub(crate) fn take_release(
-    consensus: &mut Consensus,
-    host: &mut impl Host,
-    from: GroupMember,
-    demoted: GroupMember,
-) {
-    consensus.standing.release = Some((from, demoted));
-    consensus.review_reinstatement(host);
-    host.emit(Output::Rouse);
-}
-
-/// Whether a release by an earlier process no longer matters. If an operator's word has stood in for the third voter's
-/// answer, that voter may still hold it, and so it matters for as long as the demotion lasts.
-pub(crate) fn has_outlived_release(consensus: &Consensus) -> bool {
-    let log = consensus.log();
-    let has_demotion_ended =
-        || log.members().demoted.or(log.settled_members().demoted).is_none() && consensus.is_level();
-    consensus.is_sound() && (consensus.standing.has_heard_all || has_demotion_ended())
-}
-
 /// A wait that no word can end comes first. Otherwise the operator must learn of every disk to write off.
 fn join(first: StallCause, second: StallCause) -> StallCause {
     let [may_end_first, may_end_second] = [&first, &second].map(|it| it.nodes_to_write_off().is_some());
@@ -601,8 +554,6 @@ pub(crate) fn needs_crash_vector(log: &Log, replica_message: &ReplicaMessage) ->
     match replica_message {
         // The asker may have lost its disk.
         ReplicaMessage::RecoveryResponse { .. } => true,
-        // The receiver may have been superseded, and the demoted voter does not know that.
-        ReplicaMessage::Release { .. } => true,
         // The receiver may become a voter by this membership.
         ReplicaMessage::Piece(_) => true,
         ReplicaMessage::Append { records, .. } | ReplicaMessage::Tail { records, .. } => {

@@ -5,7 +5,7 @@
 
 use crate::doubt::Doubt;
 use crate::fencing::{CrashVector, Incarnation};
-use crate::members::{GroupMember, Members};
+use crate::members::Members;
 use crate::replica::{Base, EntryId, GroupId};
 use crate::shard::borders::{BorderUpdate, SnapshotPart};
 use crate::shard::mail::{Ack, Envelope};
@@ -494,11 +494,6 @@ pub enum ReplicaMessage {
     PiecesSent {
         asked: Moment,
     },
-
-    /// The sender is stopping. The receiver may count this demoted voter until the sender inquires. This takes cluster version 4.
-    Release {
-        demoted: GroupMember,
-    },
 }
 
 /// What a replica tells one that has restarted. The default is "nothing".
@@ -520,8 +515,6 @@ pub enum DiskState {
     #[default]
     DoubtedUnlessSound,
     Undoubted,
-    /// It is undoubted, but has sent a [`ReplicaMessage::Release`] and has not caught up since. This takes cluster version 4.
-    HasReleased,
 }
 
 impl RecoveryResponse {

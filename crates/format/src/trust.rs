@@ -44,8 +44,6 @@ pub type CaughtUp = BTreeMap<NodeId, BTreeMap<GroupId, DiskVersion>>;
 /// What a start needs to know of the node's last run. It takes cluster version 4, and is stored last unless it is the default.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastRun {
-    /// The groups in which the node has released a demoted voter, and has not caught up since.
-    pub released: BTreeSet<GroupId>,
     /// By how many microseconds the logical clock was ahead of the node's confirmed wall clock.
     pub clock_lead: u64,
 }

@@ -33,8 +33,6 @@ pub struct Trust {
     /// The latest that the node has heard of. `node/roll_call.rs` says why it is stored.
     pub timeline: TimelineId,
     pub last_run: LastRun,
-    /// This process has released voters, so catching up does not end its releases.
-    is_releasing: bool,
     /// The last version with which it has told its peers where it has caught up.
     announced: DiskVersion,
     pub check: Check,
@@ -185,17 +183,6 @@ impl Trust {
         self.caught_up.get(&node)?.get(&group).copied()
     }
 
-    /// Stores that the node, which is stopping, releases the demoted voters of these groups.
-    pub(crate) fn release(&mut self, groups: &[GroupId], writes: &mut Writes) {
-        self.last_run.released.extend(groups);
-        self.is_releasing = true;
-        self.store(writes);
-    }
-
-    pub(crate) fn has_released(&self, group: GroupId) -> bool {
-        self.last_run.released.contains(&group)
-    }
-
     pub(crate) fn inherit(&mut self, earlier: &Self) {
         self.caught_up.clone_from(&earlier.caught_up);
         self.heard_whole.clone_from(&earlier.heard_whole);
@@ -283,7 +270,7 @@ impl Trust {
         // A nearly full disk falls behind, so it is the witness that matters. It stores the versions of others, but does not
         // raise its own. So no log grows while all are nearly full.
         let is_due = now >= self.store_at && (!writes.is_cramped || self.has_news);
-        if is_counting && !is_due && self.last_run.released.is_empty() {
+        if is_counting && !is_due {
             return;
         }
         let (mut any, mut all) = (false, true);
@@ -293,9 +280,6 @@ impl Trust {
             (any, all) = (any || log.has_started, all && log.has_started);
             self.check.has_doubted |= log.is_doubted;
             is_whole &= log.is_sound;
-            if log.has_outlived_release && !self.is_releasing && self.last_run.released.remove(&log.group) {
-                (self.store_at, self.has_news) = (now, true);
-            }
         }
         let begins = any && !is_counting;
         if !self.is_stored(writes) || !is_due && !begins {

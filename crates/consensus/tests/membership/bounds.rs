@@ -13,8 +13,6 @@ pub struct Bounds {
     pub reinstates: bool,
     /// The voter that the operator gives up for that. The voter has stopped for good, so a disk may then go back unnoticed.
     pub given_up: Option<usize>,
-    /// One voter may release the demoted one as it stops, so that the third counts that until the first has inquired.
-    pub releases: bool,
     /// The first membership, given one that has the founders as voters and the newcomers as learners.
     pub begins: fn(Members) -> Members,
     /// What the map wants once one move has been made.
@@ -124,19 +122,6 @@ pub enum Flaw {
     GivesUpRunningVoter,
     /// In a swap, a replica counts its witnesses only among the old voters.
     SkipsNewVoters,
-    /// A voter does not store that it has released the demoted one.
-    ForgetsRelease,
-    /// It forgets that once it has started again, though it has not caught up.
-    ForgetsReleaseBelowFloor,
-    /// The third voter goes on counting the demoted one after the first has inquired.
-    KeepsRelease,
-    /// A replica that is vouched for takes it that a voter which it has not heard has released nobody.
-    WordHidesRelease,
-    /// A voter forgets its release though an operator's word has stood in for the third voter's answer.
-    WordEndsRelease,
-    NoVectorWithRelease,
-    /// The demoted voter learns of no successor from the inquiry of one that has released it.
-    NoVectorWithInquiry,
 }
 
 impl Bounds {

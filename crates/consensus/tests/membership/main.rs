@@ -34,7 +34,6 @@ const LEAST: Bounds = Bounds {
     absent: &[],
     reinstates: false,
     given_up: None,
-    releases: false,
     begins: std::convert::identity,
     sequel: None,
     first_leaders: &[0, 2],
@@ -141,25 +140,7 @@ const FALSE_NAME: Bounds = Bounds { false_word: Some(&[2]), ..ONE_UNNOTICED_DISK
 const FALSE_ADOPTION: Bounds = Bounds { false_word: Some(&[]), losses: 2, ..ONE_UNNOTICED_DISK };
 const FALSE_NAME_OF_FIVE: Bounds = Bounds { false_word: Some(&[2]), ..FIVE };
 
-const RELEASE: Bounds = Bounds {
-    releases: true,
-    begins: |it| it.with_demoted(Some(group_member(0))),
-    terms: 3,
-    campaigns: 2,
-    calls: 0,
-    changes: 0,
-    restarts: 2,
-    fragile: Some(2),
-    ..DEMOTION
-};
-const RELEASE_AND_A_FALSE_NAME: Bounds = Bounds { false_word: Some(&[1]), restarts: 0, ..RELEASE };
-
-const RELEASE_AND_A_CLONE: Bounds = Bounds { fragile: None, twins: true, restarts: 1, ..RELEASE };
-const RELEASE_AND_A_WAIVER: Bounds = Bounds { waivers: true, restarts: 1, ..RELEASE };
-
 const SHORT: &[Bounds] = &[
-    RELEASE,
-    RELEASE_AND_A_FALSE_NAME,
     FOUR_IN_A_SWAP,
     FALSE_NAME,
     FALSE_ADOPTION,
@@ -266,17 +247,6 @@ const WIDE: &[Bounds] = &[
     Bounds { calls: 1, ..FIVE_IN_A_SWAP },
     Bounds { forgets_commits: true, ..FIVE_IN_A_SWAP },
     Bounds { losses: 2, unnoticed: true, restores: true, calls: 0, ..DOUBTED_NEIGHBOURS },
-    RELEASE,
-    RELEASE_AND_A_FALSE_NAME,
-    Bounds { fragile: None, calls: 1, ..RELEASE },
-    Bounds { changes: 2, restarts: 1, ..RELEASE },
-    Bounds { fragile: None, losses: 2, restarts: 1, ..RELEASE },
-    Bounds { false_word: Some(&[]), fragile: None, losses: 2, restarts: 1, ..RELEASE },
-    RELEASE_AND_A_CLONE,
-    RELEASE_AND_A_WAIVER,
-    Bounds { begins: std::convert::identity, changes: 1, forgets_commits: true, restarts: 1, ..RELEASE },
-    Bounds { changes: 2, ..RELEASE_AND_A_WAIVER },
-    Bounds { reinstates: true, ..RELEASE_AND_A_WAIVER },
 ];
 
 fn time_limit() -> Option<Duration> {
@@ -367,19 +337,6 @@ fn it_finds_a_voter_that_is_excused_while_it_may_count() {
     finds(Flaw::PromotesWithoutNomination, DEMOTION, NOTHING_LOST);
     finds(Flaw::DoubtedExcusesDemoted, REINSTATEMENT, NOTHING_LOST);
     finds(Flaw::KeepsVotesAtReinstatement, REINSTATEMENT, NOTHING_LOST);
-}
-
-/// Bug ember-2.
-#[test]
-fn it_finds_a_release_that_ends_too_soon_or_too_late() {
-    finds(Flaw::ForgetsRelease, RELEASE, NOTHING_LOST);
-    finds(Flaw::ForgetsReleaseBelowFloor, RELEASE, NOTHING_LOST);
-    finds(Flaw::KeepsRelease, RELEASE, NOTHING_LOST);
-    finds(Flaw::NoSecondRound, RELEASE, NOTHING_LOST);
-    finds(Flaw::WordHidesRelease, RELEASE_AND_A_FALSE_NAME, NOTHING_LOST);
-    finds(Flaw::WordEndsRelease, RELEASE_AND_A_WAIVER, NOTHING_LOST);
-    finds(Flaw::NoVectorWithRelease, RELEASE_AND_A_CLONE, ONE_LEADER);
-    finds(Flaw::NoVectorWithInquiry, RELEASE_AND_A_CLONE, ONE_LEADER);
 }
 
 /// Bug quorum-2.

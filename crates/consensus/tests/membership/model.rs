@@ -46,14 +46,6 @@ pub enum Step {
     Reinstate {
         who: Who,
     },
-    /// Stores and sends a release of the demoted voter.
-    Release {
-        who: Who,
-    },
-    /// Stands down, and counts the demoted voter.
-    TakeRelease {
-        who: Who,
-    },
     /// See [`Bounds::false_word`].
     GiveFalseWord,
     Sync {
@@ -135,11 +127,7 @@ impl Group {
 
     /// For each `Set`, whether `who` takes it for a majority under this roster.
     pub fn majorities<'a>(&self, state: &State, who: Who, roster: &'a Roster) -> &'a [bool] {
-        if has(state.reinstating, who) || state.replicas[who].holds_release {
-            &roster.is_plain_majority
-        } else {
-            &roster.is_majority
-        }
+        if has(state.reinstating, who) { &roster.is_plain_majority } else { &roster.is_majority }
     }
 
     fn election_steps(&self, state: &State, who: Who, floor: End, steps: &mut Vec<Step>) {
@@ -189,23 +177,6 @@ impl Group {
                     }
                 }
             }
-        }
-    }
-
-    fn release_steps(&self, state: &State, who: Who, steps: &mut Vec<Step>) {
-        let me = &state.replicas[who];
-        let demoted = (me.end.index > 0).then(|| self.in_force(state, me.end).members.demoted).flatten();
-        if demoted.is_none_or(|it| it == group_member(self.replica_of(state, who))) {
-            return;
-        }
-        match state.releaser.map(Who::from) {
-            None => steps.push(Step::Release { who }),
-            Some(releaser)
-                if self.heeds(state, who, releaser) && !me.holds_release && !me.ignores_release =>
-            {
-                steps.push(Step::TakeRelease { who })
-            }
-            Some(_) => {}
         }
     }
 
@@ -399,8 +370,6 @@ impl Model for Group {
             superseded: None,
             reinstating: 0,
             has_false_word: false,
-            releaser: None,
-            release_teaches: false,
         };
         self.bounds.first_leaders.iter().copied().map(led_by).collect()
     }
@@ -420,9 +389,6 @@ impl Model for Group {
                     && self.bounds.given_up != Some(who);
                 if may_be_told && me.end.index > 0 && self.in_force(state, me.end).members.demoted.is_some() {
                     steps.push(Step::Reinstate { who });
-                }
-                if self.bounds.releases {
-                    self.release_steps(state, who, steps);
                 }
                 if self.bounds.copies && me.role != Role::Leader {
                     self.copy_steps(state, who, steps);
@@ -468,19 +434,6 @@ impl Model for Group {
                 self.stop_given_up_voter(&mut state);
                 if !self.bounds.has(Flaw::KeepsVotesAtReinstatement) {
                     state.replicas[who].role = Role::Follower;
-                }
-            }
-            Step::Release { who } => {
-                state.releaser = Some(who as u8);
-                state.release_teaches =
-                    state.replicas[who].knows_successor && !self.bounds.has(Flaw::NoVectorWithRelease);
-                let me = &mut state.replicas[who];
-                (me.has_released, me.is_releasing) = (!self.bounds.has(Flaw::ForgetsRelease), true);
-            }
-            Step::TakeRelease { who } => {
-                (state.replicas[who].holds_release, state.replicas[who].role) = (true, Role::Follower);
-                if state.release_teaches {
-                    self.teach(&mut state, who);
                 }
             }
             Step::GiveFalseWord => self.give_false_word(&mut state),

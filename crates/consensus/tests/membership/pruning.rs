@@ -49,11 +49,7 @@ impl Group {
         let voters = self.processes(state).filter(|who| has(request.ballots, *who) || may_vote(who));
         let voters = self.replicas_of(state, voters.map(|who| 1 << who).sum());
         let roster = self.in_force(state, candidate.end);
-        (if self.bounds.reinstates || self.bounds.releases {
-            &roster.is_plain_majority
-        } else {
-            &roster.is_majority
-        })[voters]
+        (if self.bounds.reinstates { &roster.is_plain_majority } else { &roster.is_majority })[voters]
     }
 
     /// A candidate's log does not change. This one has all that the first leader has committed or still could.

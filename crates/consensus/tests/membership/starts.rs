@@ -33,8 +33,7 @@ impl Group {
                 // Any other replica forgets nothing by a restart, and so could only do less after it.
                 let is_floored = me.floor.is_some_and(|floor| floor > me.end);
                 let has_unsynced = me.role == Role::Leader && state.reign(me.term).synced < me.end.index;
-                let forgets =
-                    me.is_releasing || me.knows_successor && self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
+                let forgets = me.knows_successor && self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
                 steps.extend((is_floored || has_unsynced || forgets).then_some(Step::Restart { who }));
                 steps.extend((is_floored && me.hearing.is_none()).then_some(Step::InquireAgain { who }));
             }
@@ -158,7 +157,6 @@ impl Group {
     pub fn restart(&self, state: &mut State, who: Who) {
         let mut me = state.replicas[who].clone();
         me.knows_successor &= who == self.successor() || !self.bounds.has(Flaw::ForgetsSuccessorAtRestart);
-        (me.is_releasing, me.holds_release, me.has_recalled_release) = (false, false, false);
         if me.role == Role::Leader {
             let reign = state.reign(me.term);
             me.end = reign.at(reign.synced);
@@ -180,7 +178,6 @@ impl Group {
                 state.unmended &= !(1 << who | 1 << self.replica_of(state, who));
             }
             state.replicas[who].is_doubted &= floor.is_none_or(|floor| end < floor);
-            state.replicas[who].has_released &= !self.has_outlived_release(state, who);
             state.replicas[who].is_vouched_for &= floor.is_some_and(|floor| end < floor);
             // It will never be below that again, so states that differ only in it are one.
             if floor.is_some_and(|floor| state.holds(end, floor) && state.holds(state.committed(), floor)) {
@@ -198,15 +195,10 @@ impl Group {
         listener: Who,
         forgets: bool,
     ) -> RecoveryResponse {
-        let Replica { term, end, floor, is_doubted, is_vouched_for, has_released, .. } =
-            state.replicas[witness];
+        let Replica { term, end, floor, is_doubted, is_vouched_for, .. } = state.replicas[witness];
         let is_proven = |floor| end >= floor || is_vouched_for || self.bounds.has(Flaw::SoundBelowFloor);
         let is_sound = self.bounds.doubts && floor.is_some_and(is_proven) && !is_doubted;
-        let disk = match is_doubted {
-            true => DiskState::DoubtedUnlessSound,
-            false if has_released => DiskState::HasReleased,
-            false => DiskState::Undoubted,
-        };
+        let disk = if is_doubted { DiskState::DoubtedUnlessSound } else { DiskState::Undoubted };
         let mut recovery_response = RecoveryResponse {
             term: term.into(),
             end: end.into(),
@@ -262,18 +254,13 @@ impl Group {
         waives: bool,
     ) -> Option<()> {
         let (bounds, mapped) = (&self.bounds, map.map(|roster| &self.rosters[usize::from(roster)]));
-        let Replica { has_released, knows_successor, .. } = state.replicas[me];
-        if me == self.successor() || has_released && knows_successor && !bounds.has(Flaw::NoVectorWithInquiry)
-        {
+        if me == self.successor() {
             self.teach(state, witness);
         }
         if state.replicas[witness].knows_successor && !bounds.has(Flaw::NoVectorWithAnswer) {
             self.teach(state, me);
         }
         self.exchange_crash_vectors(state, me, witness);
-        if witness != me {
-            self.end_release(state, me, witness);
-        }
         let mut hearing = Arc::unwrap_or_clone(state.replicas[me].hearing.take()?);
         let (mine, theirs) = (self.replica_of(state, me), self.replica_of(state, witness));
         let recovery_response = self.recovery_response(state, witness, mine, forgets);
@@ -291,7 +278,7 @@ impl Group {
         let is_doubted = state.replicas[me].is_doubted;
         let (is_enough, is_vouched_for) = self.judge(&hearing, mine, mapped, is_doubted, waives);
         if is_enough
-            && (is_doubted || hearing.needs_second_round())
+            && (is_doubted || hearing.has_heard_a_doubted_voter())
             && !bounds.has(Flaw::NoSecondRound)
             && hearing.begin_second_round(group_member(mine))
         {
@@ -299,8 +286,6 @@ impl Group {
         } else if is_enough {
             self.conclude(&mut state.replicas[me], hearing.sum());
             state.replicas[me].is_vouched_for = is_vouched_for;
-            state.replicas[me].has_recalled_release = state.replicas[me].has_released
-                && (hearing.has_heard_all_that_count() || bounds.has(Flaw::WordEndsRelease));
         } else if witness == me {
             // It only looked again at what it had.
             return None;
@@ -308,32 +293,6 @@ impl Group {
             state.replicas[me].hearing = Some(Arc::new(hearing));
         }
         Some(())
-    }
-
-    fn has_outlived_release(&self, state: &State, who: Who) -> bool {
-        let me = &state.replicas[who];
-        let is_sound =
-            |floor| me.end >= floor || me.is_vouched_for || self.bounds.has(Flaw::ForgetsReleaseBelowFloor);
-        let has_demotion_ended = || {
-            me.end.index > 0
-                && self.in_force(state, me.end).members.demoted.is_none()
-                && state.holds(state.committed(), me.end)
-                && state.reigns.iter().any(|it| it.term == me.end.term && it.commit > 0)
-        };
-        !me.is_releasing
-            && me.floor.is_some_and(is_sound)
-            && (me.has_recalled_release || has_demotion_ended())
-    }
-
-    /// An inquiry of the releaser ends its release. Whoever hears of its next process ignores the last one's.
-    fn end_release(&self, state: &mut State, listener: Who, witness: Who) {
-        let is_releaser = |who| state.releaser.map(Who::from) == Some(self.replica_of(state, who));
-        let has_restarted = |who| is_releaser(who) && !state.replicas[who].is_releasing;
-        let ends = is_releaser(listener) && !self.bounds.has(Flaw::KeepsRelease);
-        let [listener_is_later, witness_is_later] = [listener, witness].map(has_restarted);
-        state.replicas[witness].holds_release &= !ends;
-        state.replicas[witness].ignores_release |= listener_is_later;
-        state.replicas[listener].ignores_release |= witness_is_later;
     }
 
     /// Whether it has heard enough, and whether that rests on an operator's word.
@@ -376,11 +335,7 @@ impl Group {
         let skips_a_voter = bounds.has(Flaw::WordExcusesUnnamed)
             && disk == OwnDisk::VouchedFor
             && !hearing.sum().settled.could_go_on_with(is_unexcused);
-        let overlooks_a_release = bounds.has(Flaw::WordHidesRelease)
-            && disk == OwnDisk::VouchedFor
-            && hearing.has_heard_its_voters(&outlook);
         let is_enough = hearing.is_enough(&outlook) && !waits
-            || overlooks_a_release
             || trusts_a_majority
             || skips_a_voter
             || bounds.has(Flaw::NoHearing);

@@ -50,16 +50,6 @@ pub struct Replica {
     pub is_doubted: bool,
     /// It is below a floor that it took on an operator's word.
     pub is_vouched_for: bool,
-    /// It has stored that it has released the demoted voter.
-    pub has_released: bool,
-    /// This very process has done so.
-    pub is_releasing: bool,
-    /// Every voter that counts has answered its last inquiry since then.
-    pub has_recalled_release: bool,
-    /// It counts the demoted voter by another's release.
-    pub holds_release: bool,
-    /// It has heard of a later process than the one that released, and so ignores that one's message.
-    pub ignores_release: bool,
     /// It ignores the superseded process.
     pub knows_successor: bool,
     /// For each replica, the number of the last loss after which this one knows it to have started. See `twins.rs`.
@@ -124,10 +114,6 @@ pub struct State {
     /// The processes that count a demoted voter like any other, by an operator's word.
     pub reinstating: Set,
     pub has_false_word: bool,
-    /// The voter that has sent a release.
-    pub releaser: Option<u8>,
-    /// The release comes with news of the successor.
-    pub release_teaches: bool,
 }
 
 /// How much of each bound has been used.

@@ -13,7 +13,7 @@ mod roll_call;
 mod routing;
 mod searching;
 mod staging;
-mod stopping;
+pub(crate) mod stopping;
 
 pub use functions::function_report;
 pub use identity::Fenced;
@@ -483,7 +483,7 @@ impl Node {
 
     fn judge_health(&mut self) {
         let node = &mut self.context;
-        if !self.stopped && self.stopping.as_mut().is_some_and(|it| it.tick(node, &mut self.replicas)) {
+        if !self.stopped && self.stopping.as_mut().is_some_and(|it| it.tick(node, &self.replicas)) {
             self.stopped = true;
             node.trust.store_news(&mut node.writes);
         }

@@ -4,19 +4,15 @@
 //! is down. That takes longer in a larger world, and the node therefore gives up only once demotions have ceased.
 //!
 //! A demoted voter that only stalled cannot be promoted without this node. So the node also stays for the end of a short stall.
-//! If the stall outlasts that, the node releases the voter, as the consensus's `restart.rs` describes.
 
 use crate::context::NodeContext;
-use crate::disk::WriteId;
-use crate::replica::{Replica, awaits_demotion};
+use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::writes::HUNG;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use zonedb_format::members::GroupMember;
-use zonedb_format::replica::GroupId;
-use zonedb_format::replication::{Health, Item, ReplicaMessage};
-use zonedb_format::versions::ClusterVersion;
+use zonedb_format::replication::{Health, Item};
 use zonedb_model::{Moment, NodeId, rare};
 
 /// A node that stops stays at least this long, for the votes and readers that count on it.
@@ -28,15 +24,7 @@ const STEPS_OF_A_DEMOTION: u32 = 12;
 /// A warning names at most this many groups.
 const NAMED_MAX: usize = 32;
 
-enum Stage {
-    Waiting,
-    /// This write stores that it releases the demoted voters of these groups.
-    Releasing(WriteId, Vec<GroupId>),
-    Done,
-}
-
 pub struct Stopping {
-    stage: Stage,
     since: Moment,
     /// The most groups that have had a demoted voter, the fewest since then, and when either last changed.
     most_demotions: usize,
@@ -49,7 +37,6 @@ pub struct Stopping {
 impl Stopping {
     pub fn new(now: Moment) -> Self {
         Self {
-            stage: Stage::Waiting,
             since: now,
             most_demotions: 0,
             fewest_demotions: 0,
@@ -63,39 +50,7 @@ impl Stopping {
     }
 
     /// Call it at every tick, until it returns that the node may stop.
-    pub fn tick(&mut self, node: &mut NodeContext, replicas: &mut Replicas) -> bool {
-        match &self.stage {
-            Stage::Waiting => return self.has_waited(node, replicas) && !self.begin_releases(node, replicas),
-            Stage::Releasing(write, groups) if node.writes.is_synced(*write) => {
-                for &group in groups {
-                    if let Some(replica) = replicas.get_mut(group) {
-                        send_release(replica, node);
-                    }
-                }
-                self.stage = Stage::Done;
-            }
-            Stage::Releasing(..) => return self.is_overdue(node.now),
-            Stage::Done => return true,
-        }
-        false
-    }
-
-    /// Returns whether there are any.
-    fn begin_releases(&mut self, node: &mut NodeContext, replicas: &Replicas) -> bool {
-        let groups = Vec::from_iter(replicas.iter().filter(|it| may_release(it, node)).map(Replica::group));
-        if groups.is_empty() {
-            return false;
-        }
-        tracing::info!(
-            count = groups.len(),
-            "letting groups count a demoted node without this one, should that return"
-        );
-        node.trust.release(&groups, &mut node.writes);
-        (self.stage, self.progress_at) = (Stage::Releasing(node.writes.next_id(), groups), node.now);
-        true
-    }
-
-    fn has_waited(&mut self, node: &mut NodeContext, replicas: &Replicas) -> bool {
+    pub fn tick(&mut self, node: &mut NodeContext, replicas: &Replicas) -> bool {
         let voters = replicas.iter().flat_map(|it| it.log().members().counted()).map(|it| it.node);
         let voters = BTreeSet::from_iter(voters);
         announce(node, &voters);
@@ -131,6 +86,21 @@ fn time_of_a_step(node: &NodeContext, voter: NodeId) -> Option<Duration> {
     (!has_halted && !node.peers.is_silent(voter)).then_some(step)
 }
 
+/// Whether the group could still demote a voter that is away, so that this replica can restart.
+/// A voter that cannot help at this instant may only be stalling, so the hope ends only when too many have left or are stopping.
+pub fn awaits_demotion(replica: &Replica, node: &NodeContext) -> bool {
+    let members = replica.log().settled_members();
+    let could_do_without = |absent: GroupMember| {
+        let may_help = |it: GroupMember| it != absent && !node.peers.has_left(it.node);
+        members.has_majority(may_help)
+            && members.counted().any(|it| may_help(it) && !node.peers.is_stopping(it.node))
+    };
+    members.demoted.is_none()
+        && members.can_demote()
+        && members.counted().any(|it| node.peers.is_silent(it.node) && could_do_without(it))
+        && replica.can_store_members(node)
+}
+
 /// Whether a demoted voter may yet be promoted, so that the group can go on without this replica.
 fn awaits_promotion(replica: &Replica, node: &NodeContext) -> bool {
     let members = replica.log().members();
@@ -138,30 +108,6 @@ fn awaits_promotion(replica: &Replica, node: &NodeContext) -> bool {
     demoted.is_some_and(|it| node.peers.may_be_running(it.node) && !node.peers.is_stopping(it.node))
         && members.has_majority(|it| !node.peers.has_left(it.node))
         && replica.can_store_members(node)
-}
-
-/// Whether the group's demoted voter may only be stalling, and the third stays. The price is that the third cannot restart
-/// without the demoted one until this replica is back, so a voter that is known to have left is not released.
-fn may_release(replica: &Replica, node: &NodeContext) -> bool {
-    let members = replica.log().members();
-    let stays = |it: &GroupMember| {
-        it.node == node.me() || !node.peers.has_left(it.node) && !node.peers.is_stopping(it.node)
-    };
-    members.demoted.is_some_and(|it| it.node != node.me())
-        && members.voters.len() == 3
-        && members.voters.iter().all(stays)
-        && replica.can_store_members(node)
-        && node.map().cluster_version >= ClusterVersion::FOURTH
-}
-
-/// Lets the third voter count the demoted one. The node must have stored that it does so.
-fn send_release(replica: &mut Replica, node: &mut NodeContext) {
-    let members = replica.log().members().clone();
-    let third = members.counted().find(|it| it.replica != replica.id);
-    if let Some((third, demoted)) = third.zip(members.demoted).filter(|(_, it)| it.replica != replica.id) {
-        replica
-            .drive(node, |consensus, host| consensus.tell(host, third, ReplicaMessage::Release { demoted }));
-    }
 }
 
 /// Tells the writers, who then demote a voter that is down at once. A node whose disk has halted could store no demotion.

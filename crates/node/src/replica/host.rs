@@ -186,10 +186,6 @@ impl<N: Deref<Target = NodeContext>> View for ReplicaHost<N> {
         self.node.named.contains(&node)
     }
 
-    fn has_released(&self) -> bool {
-        self.node.trust.has_released(self.group)
-    }
-
     fn first_version(&self) -> DiskVersion {
         DiskVersion::first_of(self.node.peers.badge.incarnation)
     }

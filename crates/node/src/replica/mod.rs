@@ -23,7 +23,6 @@ mod writer;
 
 pub use admission::is_stalled;
 pub use inbound::Versions;
-pub use reshape::awaits_demotion;
 pub use storage::Stored;
 
 use crate::context::NodeContext;

@@ -3,6 +3,7 @@
 
 use super::Replica;
 use crate::context::NodeContext;
+use crate::node::stopping::awaits_demotion;
 use std::time::Duration;
 use zonedb_consensus::Consensus;
 use zonedb_consensus::members::{self, Beliefs};
@@ -96,21 +97,6 @@ fn can_do_without_absent(node: &NodeContext, members: &Members) -> bool {
     };
     let stays = |it: GroupMember| !node.peers.is_silent(it.node) && !node.peers.is_stopping(it.node);
     members.has_majority(can_store) && members.counted().any(|it| can_store(it) && stays(it))
-}
-
-/// Whether the group could still demote a voter that is away, so that this replica can restart.
-/// A voter that cannot help at this instant may only be stalling, so the hope ends only when too many have left or are stopping.
-pub fn awaits_demotion(replica: &Replica, node: &NodeContext) -> bool {
-    let members = replica.log().settled_members();
-    let could_do_without = |absent: GroupMember| {
-        let may_help = |it: GroupMember| it != absent && !node.peers.has_left(it.node);
-        members.has_majority(may_help)
-            && members.counted().any(|it| may_help(it) && !node.peers.is_stopping(it.node))
-    };
-    members.demoted.is_none()
-        && members.can_demote()
-        && members.counted().any(|it| node.peers.is_silent(it.node) && could_do_without(it))
-        && replica.can_store_members(node)
 }
 
 impl Replica {

@@ -129,7 +129,7 @@ fn a_stop_that_begins_as_a_machine_dies_waits_for_its_demotion() {
 /// Stops `stopped` in order, and ends its process as soon as it may. `stalled` stands still for `stall`, from `after` the signal.
 fn stop_beside_a_stall(rig: &mut Rig, stopped: usize, stalled: usize, after: u64, stall: u64) {
     rig.hosts[stopped].node.as_mut().unwrap().begin_shutdown(rig.now);
-    for elapsed in (0..6000.max(after + stall + 10)).step_by(10) {
+    for elapsed in (0..6000).step_by(10) {
         rig.hosts[stalled].paused = (after..after + stall).contains(&elapsed);
         rig.run(ms(10));
         if rig.hosts[stopped].node.as_ref().is_some_and(|it| it.has_stopped()) {
@@ -157,72 +157,13 @@ fn a_stop_beside_a_dead_machine_outlasts_a_stall_of_the_third() {
 #[test]
 fn a_node_that_stalls_during_a_stop_counts_afterwards() {
     for (stopped, stalled) in [(0, 1), (1, 2), (2, 0)] {
-        for (after, stall) in [(0, 520), (20, 700), (40, 1000), (40, 2500), (40, 4000), (0, 20_000)] {
+        for (after, stall) in [(0, 520), (20, 700), (40, 1000), (40, 2500)] {
             let mut rig = Rig::new(Shape::default());
             stop_beside_a_stall(&mut rig, stopped, stalled, after, stall);
             commit_more(&mut rig);
             rig.finish();
         }
     }
-}
-
-/// Node 1 stops in order and releases node 2, which is stalling. Returns node 0's disk from just afterwards.
-fn release_a_stalling_node(rig: &mut Rig) -> Recovered {
-    rig.hosts[2].paused = true;
-    stop(rig, 1);
-    assert!(has_demoted(rig, 0, Some(2)));
-    rig.hosts[0].disk.clone()
-}
-
-/// Only the released node has the last calls, though both other disks take it for demoted.
-#[test]
-fn an_old_disk_does_not_go_on_without_a_voter_that_was_released() {
-    let mut rig = one_zone();
-    let copy = release_a_stalling_node(&mut rig);
-    rig.hosts[2].paused = false;
-    commit_more(&mut rig);
-    rig.hosts[2].crash();
-    go_back_unnoticed(&mut rig, 0, copy);
-    rig.restart(1);
-    assert_nothing_commits(&mut rig);
-    rig.restart(2);
-    rig.finish();
-}
-
-#[test]
-fn a_release_ends_once_its_node_is_back() {
-    let mut rig = one_zone();
-    release_a_stalling_node(&mut rig);
-    rig.restart(1);
-    commit_more(&mut rig);
-    rig.hosts[1].crash();
-    rig.hosts[2].paused = false;
-    assert_nothing_commits(&mut rig);
-    rig.restart(1);
-    rig.finish();
-}
-
-#[test]
-fn a_node_that_has_caught_up_after_a_release_starts_beside_the_dead_machine_again() {
-    let mut rig = one_zone();
-    release_a_stalling_node(&mut rig);
-    rig.hosts[2].crash();
-    rig.restart(1);
-    commit_more(&mut rig);
-    rig.run(ms(100));
-    (0..2).for_each(|node| rig.restart(node));
-    rig.finish();
-}
-
-#[test]
-fn an_operator_ends_the_wait_for_a_released_node_that_has_died() {
-    let mut rig = one_zone();
-    release_a_stalling_node(&mut rig);
-    rig.hosts[2].crash();
-    (0..2).for_each(|node| rig.restart(node));
-    assert_nothing_commits(&mut rig);
-    stop_waiting(&mut rig, 2);
-    rig.finish();
 }
 
 /// Bug quorum-4.
