@@ -17,4 +17,4 @@ The writer sends any lowered shares to its followers ahead of each proposal, on 
 
 ## Test
 
-`a_slow_gateway_stays_empty_if_the_directorys_writer_dies_as_soon_as_it_has_emptied_it` in the node's `grey`.
+`a_slow_gateway_stays_empty_if_the_directorys_writer_dies_as_soon_as_it_has_emptied_it` in the node's `grey`. It failed with the fix taken out, and the script that showed the bug on real processes no longer does.

@@ -17,4 +17,4 @@ A node without shards may earn its weight back like any other. It does not count
 
 ## Test
 
-`a_node_that_was_emptied_while_it_was_slow_is_filled_again_once_it_is_quick` in the directory's `weights`.
+`a_node_that_was_emptied_while_it_was_slow_is_filled_again_once_it_is_quick` in the directory's `weights`. It failed with the fix taken out, and the script that showed the bug on real processes no longer does.

@@ -17,4 +17,4 @@ For 10 s after it has begun to listen, the directory's writer says with each ans
 
 ## Test
 
-`a_dead_gateway_that_a_restarting_writer_keeps_on_the_map_is_not_missed` in the node's `gateway_roster.rs`.
+`a_dead_gateway_that_a_restarting_writer_keeps_on_the_map_is_not_missed` in the node's `gateway_roster.rs`. It failed with the fix taken out, and the script that showed the bug on real processes no longer does.

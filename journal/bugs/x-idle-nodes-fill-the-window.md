@@ -14,7 +14,7 @@ A timer would not have done: a thread that is behind with its input would have f
 
 ## Test
 
-`nodes_that_answer_and_send_no_snapshot_hold_up_no_other` and `a_thread_whose_nodes_all_send_nothing_asks_for_only_a_few_windows` in the gateway's `feeds/budget_tests.rs`.
+`nodes_that_answer_and_send_no_snapshot_hold_up_no_other` and `a_thread_whose_nodes_all_send_nothing_asks_for_only_a_few_windows` in the gateway's `feeds/budget_tests.rs`. Both failed with the fix taken out.
 
 ## Cost
 

@@ -36,6 +36,7 @@ Deciding it only at the stream's first check, after 0.4 s, reset 43 of them.
 
 `a_client_that_is_sent_on_as_it_resumes_after_an_outage_has_the_time_of_any_resume` and `those_who_stayed_are_served_while_a_crowd_that_was_sent_on_catches_up` in the gateway's `bystanders`, and `a_new_writer_is_seen_to_be_at_work_before_it_has_heard_any_gateway` in the directory's `succession`.
 `a_crowd_that_takes_over_30_seconds_to_catch_up_is_not_reset` in the gateway's `bystanders/storms.rs` shows what is open, and is expected to fail.
+The others failed with the fixes taken out.
 
 ## Cost
 

@@ -22,7 +22,7 @@ The check still fails while a replica is being moved, which two of nine calm pol
 ## Tests
 
 `many_stalled_streams_are_trouble` and `a_writer_that_is_being_moved_is_no_trouble_once_its_shard_has_settled` in the operator's `status.rs`, `stalled_streams_are_counted_until_a_report_comes_without_any` in the directory's `restarts`,
-`a_founding_whose_last_nodes_are_late_stalls_no_shard` in the node's `stalls`, and `a_link_counts_as_cut_only_once_its_detour_has_lasted` in its `grey`.
+`a_founding_whose_last_nodes_are_late_stalls_no_shard` in the node's `stalls`, and `a_link_counts_as_cut_only_once_its_detour_has_lasted` in its `grey`. The last two failed with their fixes taken out. The first three need the new code to compile.
 
 ## Cost
 

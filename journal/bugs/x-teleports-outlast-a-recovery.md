@@ -25,11 +25,17 @@ A thread with sixteen such zones in its queue counts as loading, so the director
 
 **What lost:** handing a client over as soon as it needs a further mirror. It saved about 30 of 1,200 snapshots.
 
-One machine did not show the long tail: with 4,900 players and three teleports a second for each thread, the old code's queues were gone within 15 s. So the gain at full size is only reasoned.
+One machine did not show the long tail: with 4,900 players and three teleports a second for each thread, the old code's queues were gone within 15 s.
+In a second run of 400,000 players, with all of the above, the queues were gone 45 s after the start. 1,754 streams were stalled then, and none 10 s later.
+
+That run showed what the order lacked. The festival's viewers, who are all over the world, waited for over 30 s for its zone behind single teleports and resumes, and most of all after a rack's return.
+So a zone whose past is asked for eight times within 50 ms now goes first. That has been tried only in the test.
+
+**Not done:** a gateway that is excused can still be given further zones. In that run, one thread's region grew from 45 to 63 zones while its rounds took 0.8 s.
 
 ## Test
 
-`the_stream_that_is_furthest_behind_gets_its_next_zone_first`, `a_thread_with_a_backlog_of_teleports_is_loading` and `a_slow_thread_fetches_the_zones_that_its_streams_have_reached_as_fast_as_they_come_within_a_bound` in the gateway's `feeds/budget_tests.rs`, with two more beside them and one in `connection/steering.rs`.
+`the_stream_that_is_furthest_behind_gets_its_next_zone_first`, `a_thread_with_a_backlog_of_teleports_is_loading` and `a_slow_thread_fetches_the_zones_that_its_streams_have_reached_as_fast_as_they_come_within_a_bound` in the gateway's `feeds/budget_tests.rs`, with three more beside them and one in `connection/steering.rs`. Each failed with its part of the fix taken out.
 
 ## Cost
 

@@ -262,6 +262,26 @@ fn far_zones_are_fetched_ahead_of_need_only_while_nothing_waits() {
     assert_eq!(Vec::from_iter(rig.feeds.supplied.iter().map(|it| it.0)), [7, 300, 301, 302, 303, 304]);
 }
 
+/// Bug x-teleports-outlast-a-recovery. A festival's viewers waited for half a minute behind the teleports and single resumes.
+#[test]
+fn a_far_zone_that_many_streams_wait_for_goes_first() {
+    let mut rig = Rig::new();
+    let resume = |rig: &mut Rig, zone| {
+        let since = Some(Since::Position(Position(1)));
+        rig.feeds.want(&mut rig.cx, Want { shard: ShardId(zone), since, feed_filter: FeedFilter::ALL })
+    };
+    (400..420).for_each(|zone| resume(&mut rig, zone));
+    rig.reach(300..320, 5);
+    rig.reach([320], 60_000_000);
+    for _ in 0..10 {
+        resume(&mut rig, 500);
+        rig.upkeep(SLOW);
+    }
+    (0..10).for_each(|_| resume(&mut rig, 600));
+    let order = Vec::from_iter(rig.feeds.fetches.waiting.iter().map(|(_, shard)| shard.0));
+    assert!(order.starts_with(&[600, 404]) && order.ends_with(&[319, 500, 320]), "{order:?}");
+}
+
 #[test]
 fn a_thread_with_time_to_spare_makes_them_as_fast_as_they_come() {
     let mut rig = Rig::new();

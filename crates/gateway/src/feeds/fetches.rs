@@ -12,6 +12,7 @@
 //! A stream that has followed its player into far zones stands still until it has them all, holds those that have come, and
 //! needs a longer past of each with every second. So the queue is in the order of the pasts, oldest first, which finishes one
 //! stream before the next. And such a fetch needs no overdraft for lack of time, since putting it off only adds to the work.
+//! Only a zone that many streams wait for, such as a stage that is watched from afar, goes before those.
 //! See `journal/gateway-budgets.md` and `journal/recovery.md`.
 
 use crate::Config;
@@ -50,6 +51,8 @@ pub struct Fetch {
     pub node: NodeId,
     pub weight: usize,
     pub since: Option<Since>,
+    /// Many streams stand still until it has come.
+    pub is_for_many: bool,
     /// The node has been asked for it.
     pub is_under_way: bool,
 }
@@ -106,7 +109,7 @@ impl Fetches {
     pub fn replace(&mut self, shard: ShardId, old: Option<Fetch>, new: Option<Fetch>) {
         let [waited, waits] = [old, new].map(|fetch| fetch.is_some_and(|it| !it.is_under_way));
         let place = waited.then(|| self.waiting.iter().position(|(_, other)| *other == shard)).flatten();
-        match (place, new.filter(|_| waits).map(|fetch| self.rank(fetch.since))) {
+        match (place, new.filter(|_| waits).map(|fetch| self.rank(fetch))) {
             (Some(place), Some(rank)) if self.waiting[place].0 <= rank => {}
             (place, rank) => {
                 place.and_then(|place| self.waiting.remove(place));
@@ -128,14 +131,15 @@ impl Fetches {
     }
 
     /// Where a fetch lines up. One that needs no past goes behind all that are known.
-    fn rank(&mut self, since: Option<Since>) -> Stamp {
-        match since {
+    fn rank(&mut self, fetch: Fetch) -> Stamp {
+        match fetch.since {
+            _ if fetch.is_for_many => Stamp(0),
             Some(Since::Stamp(stamp)) => {
                 self.latest = self.latest.max(stamp);
                 stamp
             }
-            Some(Since::Position(_)) => Stamp(self.latest.0.saturating_sub(RESUMED_AGE)),
-            None => self.latest,
+            Some(Since::Position(_)) => Stamp(self.latest.0.saturating_sub(RESUMED_AGE).max(1)),
+            None => self.latest.max(Stamp(1)),
         }
     }
 

@@ -100,6 +100,7 @@ impl Reading {
             node: self.node,
             weight: weight_of(self.feed_filter),
             since: self.since,
+            is_for_many: false,
             is_under_way: self.is_open(),
         })
     }

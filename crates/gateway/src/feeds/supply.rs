@@ -29,6 +29,8 @@ const PIN_LASTS: Duration = Duration::from_secs(2);
 const LONG_PAST: Duration = Duration::from_millis(100);
 /// Asks for only the little of the past that nodes always add.
 const RECENT: Since = Since::Position(Position(u64::MAX));
+/// A stream that waits asks once in each of its turns. So if a past is asked for this often between two upkeeps, many wait.
+const MANY_ASKS: u32 = 8;
 /// A view may move by this part of a zone before it leaves its window.
 const MARGINS_A_ZONE: i32 = 32;
 
@@ -60,6 +62,9 @@ pub struct Supply {
     pub pinned_bytes: usize,
     /// When a stream last waited for more of the past.
     past_wanted: Option<Moment>,
+    /// How often its past has been asked for since the last upkeep, and whether that has shown many to wait for it.
+    asks: u32,
+    is_for_many: bool,
     pub distance: Distance,
     /// Its fetch as the queue knows it, and the weight of the last that was let through.
     pub noted_fetch: Option<Fetch>,
@@ -99,6 +104,8 @@ impl Supply {
             least_pin: Position(0),
             pinned_bytes: 0,
             past_wanted: None,
+            asks: 0,
+            is_for_many: false,
             distance: Distance::of(cx, shard),
             noted_fetch: None,
             weight: 0,
@@ -127,7 +134,7 @@ impl Supply {
 
     #[inline]
     pub fn fetch(&self) -> Option<Fetch> {
-        self.coming.as_ref()?.fetch()
+        Some(Fetch { is_for_many: self.is_for_many, ..self.coming.as_ref()?.fetch()? })
     }
 
     /// Whether it has no mirror, and has yet to ask for one.
@@ -174,6 +181,7 @@ impl Supply {
 
     /// Keeps its feeds going. Call every few tens of milliseconds.
     pub fn tend(&mut self, cx: &mut Context) {
+        (self.asks, self.is_for_many) = (0, self.is_for_many && self.coming.is_some());
         self.closer.upkeep(cx.now, self.mirror().map(Mirror::head));
         if self.is_late() {
             self.serving.iter_mut().for_each(|serving| serving.try_another_replica(cx));
@@ -199,10 +207,13 @@ impl Supply {
         since.into_iter().for_each(|since| self.lengthen_queued_past(since));
     }
 
-    /// Has a feed snapshot that waits for its turn bring this past too, which would otherwise take a second one.
+    /// Has a feed snapshot that waits for its turn bring this past too, which would otherwise take a second one. It also
+    /// counts those who ask.
     fn lengthen_queued_past(&mut self, since: Since) {
         let is_queued = |it: &&mut Reading| it.fetch().is_some_and(|fetch| !fetch.is_under_way);
         let Some(coming) = self.coming.as_deref_mut().filter(is_queued) else { return };
+        self.asks += 1;
+        self.is_for_many |= self.asks >= MANY_ASKS;
         coming.since = match (coming.since, since) {
             (None, _) => Some(since),
             (Some(RECENT), _) => return,
