@@ -75,6 +75,8 @@ The threads were 100% busy until their queues were gone, so the window was not t
 `--focus blackout` gives each gateway one intake for all its nodes, in which a snapshot takes 100 ms. It cuts the power of all servers of a world of 108 zones, and starts the directory last.
 A seed fails if a stream is still stalled 18 s later, or two snapshots were sent for each mirror that is kept. With the old rules planted (`FetchAllAtOnce`), all three seeds of its test fail.
 
+On real processes, the world of 3,000 players above finished 630 snapshots for 487 mirrors. It asked for 1,658, but the others were tries while the nodes could not serve yet.
+
 ## What it costs
 
 - If every gateway restarts at once in a world with regions, the streams of a thread with over 32 clients wait for the directory. With a running directory that is about 3 s from a crash, since it must first find the old ones silent, and up to 10 s more if fewer come back than there were.
