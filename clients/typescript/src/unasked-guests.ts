@@ -5,9 +5,20 @@
 
 import { cannotKeep } from "./storage.js";
 
+/** As much of Node's `process` as is used here. Pages compile this file too, without Node's types. */
+interface NodeProcess {
+  env: Record<string, string | undefined>;
+  getBuiltinModule(name: "node:os"): { homedir(): string };
+  getBuiltinModule(name: "node:fs"): {
+    mkdirSync(path: string, options: { recursive: true }): void;
+    appendFileSync(path: string, text: string, options: { mode: number }): void;
+  };
+}
+
 /** A test must also run where no file can be written, so that is only reported. */
 export function keepUnasked(url: string, credential: string): void {
   try {
+    const { process } = globalThis as unknown as { process: NodeProcess };
     // An import would make bundlers for browsers look for these modules.
     const [fs, os] = [process.getBuiltinModule("node:fs"), process.getBuiltinModule("node:os")];
     const { XDG_DATA_HOME, LOCALAPPDATA } = process.env;
