@@ -25,3 +25,4 @@ A world whose provider's players have rows and have never signed in needs `sole-
 ## Test
 
 `each_key_speaks_only_for_its_own_issuers` in `sign_in/issuer_tests.rs`, `the_players_of_a_gateways_own_key_stay_its_own_when_issuers_are_added` in `identities.rs`, and one test each of the shard's registry and of the gateway's claims. The finder's script holds: the stranger is refused, and so is the owner, who is told the setting. A copy that adds `--jwt-own-issuer` gives the owner its gold. These tests were not run without the fix.
+`a_key_that_only_a_column_names_goes_to_no_new_account` in the shard's `registry.rs` is expected to fail. A game may keep a player's key in any column of any zone, even as text, so no search could settle it.

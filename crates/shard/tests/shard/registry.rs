@@ -79,3 +79,19 @@ fn a_key_with_rows_goes_to_no_new_account_until_the_operator_has_declared_a_sole
     assert_eq!(owner(&mut world, key, ClaimUnused(FIRST)), None, "a guest still gets no such key");
     assert_eq!(owner(&mut world, entry, ClaimUnused(FIRST)), Some(FIRST));
 }
+
+/// What is left of the bug sockets-8. The player has no row under its own key, and only a column names it.
+#[test]
+#[should_panic(expected = "another issuer's user has got the deed")]
+fn a_key_that_only_a_column_names_goes_to_no_new_account() {
+    use zonedb_format::registry::ClaimKind;
+    let (deed, holder) = (key_at(SHARDS[0], 0), key_at(SHARDS[0], 1));
+    let mut world = World::running(&format!(
+        "import {{ call, t, table }} from 'zonedb';
+        export const deed = table({{ id: t.key(), holder: t.key() }});
+        export const grant = call(deed, {{}}, (ctx) => void ctx.insert(deed, {{ id: ctx.key, holder: {holder} }}));"
+    ));
+    world.call(deed, "grant", &[]).unwrap();
+    let claimed = owner(&mut world, ClaimKind::Account.entry(Key(holder)).0, ClaimUnused(FIRST));
+    assert_eq!(claimed, None, "another issuer's user has got the deed");
+}
