@@ -1216,6 +1216,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-resume-is-not-told-of-its-stall](bugs/x-resume-is-not-told-of-its-stall.md) | A resume waited for a stopped zone and got no `Stalled` | fixed |
 | [x-new-mirror-forgets-a-stall](bugs/x-new-mirror-forgets-a-stall.md) | A stall was told late, or called off, when a stopped zone's mirror was made anew | fixed |
 | [x-token-stays-before-a-lull](bugs/x-token-stays-before-a-lull.md) | A client that resumed kept a token from before transactions that no shard remembers | fixed |
+| [x-gateway-keeps-a-corrected-time](bugs/x-gateway-keeps-a-corrected-time.md) | After all clocks were set back, a gateway turned players away | fixed |
+| [x-checker-forgets-a-shared-read](bugs/x-checker-forgets-a-shared-read.md) | The checker blamed a refusal that the shared shard had caused | fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
 | [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | fixed |
 | [x-member-listed-twice](bugs/x-member-listed-twice.md) | A client that was listed twice in one group got its changes twice | fixed |

@@ -330,6 +330,7 @@ impl Cluster {
         self.links.keys().for_each(|node| effects.send(*node, Message::Ping(self.time.at(now))));
         // What comes before the first map is that map, and each request would queue another copy of its game.
         let is_getting_map = std::mem::take(&mut self.is_receiving) && self.map.is_none();
+        let may_be_ahead = self.time.are_behind(answering.len());
         let was_told_the_time =
             self.time.end_round(self.map.as_ref().map_or(usize::MAX, |map| map.nodes.len()));
         let is_served = was_told_the_time && !answering.is_empty() && !self.checkups.was_last_stranded();
@@ -338,8 +339,8 @@ impl Cluster {
         } else if self.lacks_second_machine() {
             self.reach_next_node(now, effects);
         }
-        // It is about to call itself stranded, which takes the word of every node that it can reach.
-        if self.checkups.was_last_stranded() && !self.may_reach_leader() {
+        // To call itself stranded, or to give up its time quickly, takes the word of every node that it can reach.
+        if may_be_ahead || self.checkups.was_last_stranded() && !self.may_reach_leader() {
             for node in Vec::from_iter(self.map.iter().flat_map(|map| map.nodes.keys().copied())) {
                 self.reach(now, node, effects);
             }
@@ -385,6 +386,7 @@ fn are_several<'a>(mut machines: impl Iterator<Item = &'a str>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use zonedb_format::map::{Holds, Member};
 
     #[test]
     fn a_gateway_does_not_ask_for_its_first_map_again_while_that_is_arriving() {
@@ -409,6 +411,30 @@ mod tests {
             seed
         };
         assert_eq!(std::collections::BTreeSet::from([1, 2, 3].map(first_asked)).len(), 3);
+    }
+
+    /// Bug x-gateway-keeps-a-corrected-time. At first it uses only two of the nodes, and the others answer once they are pinged.
+    #[test]
+    fn a_gateway_follows_corrected_clocks_before_a_player_has_waited_too_long_for_its_admission() {
+        let mut cx = crate::testing::context();
+        let member = |node| (NodeId(node), Member::new("node", "machine", Holds::Both));
+        let map = Map { nodes: (0..3).map(member).collect(), ..cx.map().clone() };
+        cx.cluster.map = Some(map);
+        let (right, wrong) = (Timestamp(1_000_000), Timestamp(3_600_000_000));
+        let mut pinged = vec![NodeId(0), NodeId(1)];
+        pinged.iter().for_each(|node| _ = cx.cluster.reach(cx.now, *node, &mut cx.effects));
+        for time in [vec![wrong; 5], vec![right; 14]].concat() {
+            cx.now = cx.now + PING_EVERY;
+            for node in pinged.drain(..) {
+                cx.cluster.on_pong(cx.now, node, 1, Some(Timestamp(time.0 + cx.now.0)), &mut cx.effects);
+            }
+            cx.cluster.poll(cx.now, &mut cx.effects);
+            pinged.extend(cx.effects.0.drain(..).filter_map(|effect| match effect {
+                Effect::Send(Peer::Node(node), Message::Ping(_)) => Some(node),
+                _ => None,
+            }));
+        }
+        assert!(cx.time() < wrong);
     }
 
     /// x-manual-limits. Five such answers in a row made its edges ask their clients to leave.

@@ -38,10 +38,16 @@ impl ConfirmedTime {
         self.is_told_this_round = true;
     }
 
+    /// Whether so many nodes, and at least one, have shown a much earlier time in this round.
+    pub fn are_behind(&self, nodes: usize) -> bool {
+        self.behind.len() >= nodes.max(1)
+    }
+
     /// Ends a round of pings, in a cluster of so many nodes. Returns whether any node has told the time in it.
     pub fn end_round(&mut self, nodes: usize) -> bool {
         let was_told = std::mem::take(&mut self.is_told_this_round);
-        let is_unanimous = std::mem::take(&mut self.behind).len() >= nodes.max(1);
+        let is_unanimous = self.are_behind(nodes);
+        self.behind.clear();
         self.rounds += if is_unanimous { UNANIMOUS_ROUNDS } else { was_told.into() };
         if self.rounds >= ROUNDS_A_PERIOD {
             (self.earlier, self.rounds) = (self.recent.take(), 0);

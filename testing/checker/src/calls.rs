@@ -14,6 +14,8 @@ pub struct CallStory<'h> {
     pub asked: u64,
     /// The row that it is addressed to, if the game as first published has such a call.
     pub row: Option<RowId>,
+    /// It is one of the setting's `shared_readers`.
+    pub reads_shared: bool,
     pub attempts: Vec<Moment>,
     pub answers: Vec<(Moment, Answer)>,
     /// The result that it must have if it commits.
@@ -75,6 +77,7 @@ pub fn read<'h>(history: &'h History, client: &Transcript) -> Vec<CallStory<'h>>
                     let story = calls.entry(call.number).or_default();
                     story.asked = digest(&(&call.name, &call.args));
                     story.row = addressee(history, client.caller, call);
+                    story.reads_shared = history.setting.shared_readers.iter().any(|it| *it == *call.name);
                     story.attempts.push(now);
                     story.hindered |= slow;
                 }

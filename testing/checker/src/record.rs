@@ -52,6 +52,10 @@ pub struct Setting {
     pub due: Option<Moment>,
     /// For C8 and L3.
     pub outages: Vec<Outage>,
+    /// For L3. The outages of the shared shard that began with a restart of all nodes, so that none has a copy of its tables.
+    pub outages_without_copies: Vec<Outage>,
+    /// The calls that read a shared table in every run. They touch the shared shard in those outages.
+    pub shared_readers: Vec<String>,
     /// For L2 and L3. The longest that a well client may wait for an answer or a change that touches no
     /// outage. `None` if other faults, or the load, could excuse any wait.
     pub patience: Option<Duration>,
@@ -94,6 +98,8 @@ impl Setting {
             clock_error: Duration::from_millis(100),
             due: None,
             outages: Vec::new(),
+            outages_without_copies: Vec::new(),
+            shared_readers: Vec::new(),
             patience: None,
             late_after: None,
             changes_a_frame: 4096,

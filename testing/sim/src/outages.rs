@@ -23,6 +23,8 @@ const NOTICED_AFTER: Duration = millis(1_000);
 pub struct Outages {
     /// The times in which groups were certainly without a majority, by which the checker judges C8 and L3.
     pub record: Vec<Outage>,
+    /// Those of the shared shard that began with a restart of all nodes.
+    pub without_copies: Vec<Outage>,
     /// The last membership that each node has written for each group.
     written: BTreeMap<GroupId, BTreeMap<usize, Members>>,
     /// The nodes that the outage has struck, when it did, and when they come back.
@@ -132,6 +134,8 @@ impl Sim {
             let until = if stops_all || needs_it(placement) { until } else { from };
             Outage { shard: GroupId::from(group).shard(), from, until }
         }));
+        let shared = Some(self.scenario.grid.shared_shard());
+        self.outages.without_copies.extend(outages.iter().filter(|outage| outage.shard == shared));
         self.outages.record.extend(outages);
         for index in 0..self.nodes.len() {
             self.stop_node(index, if absent.contains(&index) { until } else { from });

@@ -118,6 +118,8 @@ fn judge(sim: &mut Sim) -> Report {
         carried_rows: matches!(scenario.edition, Edition::Hoarding | Edition::Rooms)
             .then_some(scenario.limits.shard.carried_bytes / 512),
         outages: std::mem::take(&mut sim.outages.record),
+        outages_without_copies: std::mem::take(&mut sim.outages.without_copies),
+        shared_readers: vec!["appraise".into()],
         patience: scenario.is_timed.then_some(PATIENCE),
         late_after: sim
             .late_after()

@@ -432,6 +432,24 @@ fn l3_is_broken_by_the_refusal_of_a_call_that_touches_no_stopped_zone() {
     }
 }
 
+/// Bug x-checker-forgets-a-shared-read.
+#[test]
+fn l3_excuses_only_a_call_that_reads_shared_tables_and_only_while_no_node_has_a_copy() {
+    for (reader, lacks_copies) in [("act", true), ("act", false), ("other", true)] {
+        let mut scene = Scene::new(GAME);
+        scene.stop(GRID.shared_shard());
+        let setting = &mut scene.0.setting;
+        setting.shared_readers.push(reader.into());
+        setting.outages_without_copies.extend(setting.outages.iter().filter(|_| lacks_copies));
+        let call =
+            Call { number: 1, name: "act".into(), args: Cells::default(), settled_below: 1, born: EPOCH };
+        scene.send(ms(5000), ClientMessage::Call(call));
+        let answer = Answer::Refused(Error::new(ErrorCode::Unavailable, "the zone cannot commit now"));
+        scene.receive(ms(6500), ServerMessage::Answer { number: 1, answer });
+        assert_eq!(scene.breaks(Promise::L3), (reader, lacks_copies) != ("act", true));
+    }
+}
+
 #[test]
 fn l3_does_not_excuse_a_slow_call_by_a_stopped_zone_that_its_row_has_left() {
     let mut scene = Scene::new(GAME);

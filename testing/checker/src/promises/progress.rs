@@ -150,11 +150,13 @@ pub fn call_was_prompt(history: &History, call: &CallStory, turn: Option<Moment>
 }
 
 /// L3. A call whose row is within reach is not refused for want of its shard. A gateway that cannot confirm the
-/// connection gives another reason.
+/// connection gives another reason. A call that reads a shared table also needs the shared shard while no node has a copy.
 pub fn refusal_had_cause(history: &History, call: &CallStory, verdict: &mut Verdict) {
     if let (&[from], [(until, Answer::Refused(error))]) = (&call.attempts[..], &call.answers[..])
         && !call.hindered
         && error.message.starts_with(CANNOT_COMMIT)
+        && !(call.reads_shared
+            && history.setting.outages_without_copies.iter().any(|it| it.from <= from && *until <= it.until))
         && call.row.is_some_and(|row| is_within_reach(history, row, from, *until))
     {
         verdict.add(call.breaks(Promise::L3, "was refused, though its row was in a running shard"));
