@@ -104,6 +104,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [quill-2](bugs/quill-2-play-beside-a-lost-zone.md) | Play after a restart could not be restored if a zone had lost all its replicas | fixed |
 | [quill-3](bugs/quill-3-mend-during-snapshots.md) | `--mend` lost a row that had gone to the stopped zone while snapshots were taken | fixed |
 | [quill-5](bugs/quill-5-zone-lost-during-first-snapshots.md) | A zone that was lost during a new timeline's first snapshots ended all backing up | fixed |
+| [vellum-1](bugs/vellum-1-one-of-two-zones-returns.md) | The backup forked when one of two zones that were away at a restart came back | fixed |
+| [vellum-5](bugs/vellum-5-shard-added-within-a-hole.md) | A shard that was added within a hole ended all partial moments | fixed |
 | [k-dead-letters](bugs/k-dead-letters-failed-request-leaves-no-dead-letter.md) | Beyond 4 MiB of dead letters, a failed request that nobody awaits leaves none | partly fixed |
 | [k-guest-not-kept](bugs/k-guest-not-kept.md) | In Node and Rust a guest is kept nowhere by default | fixed |
 | [quorum-2](bugs/quorum-2-stop-waiting-gives-up-a-running-node.md) | `stop-waiting` gave up a node that ran and answered, and calls were then lost | fixed |
@@ -332,6 +334,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [k-clock-order](bugs/k-clock-order.md) | After a restart without some machine, two zones' transactions can be misordered | partly fixed |
 | [k-cut-order](bugs/k-cut-order.md) | A backup's moment can have a client's later call, and lack its earlier one in another zone | partly fixed |
 | [quill-1](bugs/quill-1-log-omits-a-timeline.md) | `log --from` silently omitted a timeline that began during a zone's outage | fixed |
+| [vellum-2](bugs/vellum-2-damaged-snapshot-beyond-a-hole.md) | `verify` missed a stopped zone's damaged snapshot beyond a hole | fixed |
 | [k-load-twice](bugs/k-load-twice.md) | The same rows are created again if they are loaded under another name | partly fixed |
 | [cairn-2](bugs/cairn-2-moved-world-loads-rows-twice.md) | A moved world made rows without keys again | partly fixed |
 | [cairn-4](bugs/cairn-4-notes-displace-commands.md) | Backup agents' notes displaced every other recorded command | fixed |

@@ -8,7 +8,7 @@ use crate::store::in_parallel;
 use crate::{Backup, Result, Store};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use zonedb_format::backup::objects::{self, Base, Point, number_in};
+use zonedb_format::backup::objects::{self, Base, Defect, Point, number_in};
 use zonedb_model::{Grid, Position, ShardId};
 use zonedb_shard::Shard;
 
@@ -36,6 +36,9 @@ impl<'a> Holes<'a> {
 
     /// Takes the shards across the holes in what has been queued. With `is_all`, no more will be.
     pub fn cross(&mut self, replay: &mut Replay, point: &Point, is_all: bool) -> Attempt<()> {
+        if is_all {
+            replay.add_shards_of(point);
+        }
         loop {
             let hole = |(index, end): (usize, &Position)| {
                 let wanted = if is_all && !self.ended.contains(&index) { *end } else { Position(0) };
@@ -49,30 +52,41 @@ impl<'a> Holes<'a> {
             let grid = replay.grid;
             let find =
                 |(index, positions): &(usize, RangeInclusive<Position>)| match self.ended.contains(index) {
-                    true => Ok(None),
+                    true => Ok((None, Vec::new())),
                     false => self.snapshot(grid, ShardId(*index as u16), positions),
                 };
-            for ((index, _), found) in holes.iter().zip(in_parallel(self.threads, &holes, find)) {
-                let found = found?;
-                self.ended.extend(found.is_none().then_some(*index));
+            for ((index, positions), found) in holes.iter().zip(in_parallel(self.threads, &holes, find)) {
+                let (found, damage) = found?;
+                let has_ended = found.is_none() && self.ended.insert(*index);
+                replay.damage.extend(damage);
                 replay.cross_hole(*index, found)?;
+                // The greatest position asks for all that is stored, so nothing is known to follow.
+                if has_ended && positions.start().0 < u64::MAX {
+                    replay.warnings.push(format!(
+                        "the backup has no snapshot of shard {index} beyond a hole in its log, so it ends at position {}",
+                        replay.shards[*index].position()
+                    ));
+                }
             }
         }
     }
 
-    /// The oldest intact snapshot of a shard at one of these positions.
+    /// The oldest intact snapshot of a shard at one of these positions, and what is wrong with those that were passed over.
     fn snapshot(
         &self,
         grid: Grid,
         shard: ShardId,
         positions: &RangeInclusive<Position>,
-    ) -> Result<Option<Shard>> {
+    ) -> Result<(Option<Shard>, Vec<String>)> {
+        let mut damage = Vec::new();
         for (backup, folder) in &self.folders {
-            let found = backup.snapshot_named(grid, &objects::snapshot_name(folder, shard), shard)?.ok();
-            if let Some(found) = found.filter(|it| positions.contains(&it.position())) {
-                return Ok(Some(found));
+            let name = objects::snapshot_name(folder, shard);
+            match backup.snapshot_named(grid, &name, shard)? {
+                Ok(found) if positions.contains(&found.position()) => return Ok((Some(found), damage)),
+                Ok(_) | Err(Defect::Missing) => {}
+                Err(defect) => damage.push(format!("the backup's `{name}` {defect}")),
             }
         }
-        Ok(None)
+        Ok((None, damage))
     }
 }

@@ -46,6 +46,8 @@ pub(crate) struct Timeline<'a> {
     outlasted: Vec<TimelineId>,
     /// The timelines whose worlds have been seen to have all that is stored of it.
     continued_by: Vec<TimelineId>,
+    /// The same for single shards.
+    shards_continued_by: BTreeSet<(TimelineId, usize)>,
     /// For each start in its lineage since the last whole moment: the shards of which some log has been stored since.
     active: BTreeMap<TimelineId, BTreeSet<usize>>,
 }
@@ -54,6 +56,8 @@ pub(crate) struct Timeline<'a> {
 pub struct Doubt {
     earlier: TimelineId,
     last_stamp: Stamp,
+    /// Set if it is about one shard, of several that are in doubt.
+    only: Option<usize>,
     /// The last stored transaction of each shard in doubt.
     pub tips: Vec<(ShardId, Tip)>,
 }
@@ -72,7 +76,7 @@ impl<'a> Timeline<'a> {
                 .map_or(Stamp(0), |all| all.iter().map(|it| it.stamp).max().unwrap_or(Stamp(u64::MAX)));
             if lineage.is_some() || backup.last.is_some() {
                 let (lineage, limits) = (lineage.unwrap_or_default(), limits.unwrap_or_default());
-                let (outlasted, continued_by, active) = Default::default();
+                let (outlasted, continued_by, shards_continued_by, active) = Default::default();
                 all.push(Self {
                     backup,
                     lineage,
@@ -81,12 +85,17 @@ impl<'a> Timeline<'a> {
                     limits,
                     outlasted,
                     continued_by,
+                    shards_continued_by,
                     active,
                 });
             }
         }
         let (mut beginnings, mut proofs, mut branches) = (Vec::new(), Vec::new(), Vec::new());
+        let mut shard_proofs = Vec::new();
         for it in &all {
+            let names = it.backup.store.list(objects::CONTINUED)?;
+            shard_proofs
+                .extend(names.iter().filter_map(|name| Some((it.backup.timeline(), shard_proof(name)?))));
             for name in it.backup.store.list(objects::CONTINUES)? {
                 let proved = it.backup.read::<(TimelineId, Stamp)>(&name)?;
                 proofs.extend(proved.map(|proved| (it.backup.timeline(), proved)));
@@ -106,6 +115,8 @@ impl<'a> Timeline<'a> {
             let own = (all[index].backup.timeline(), all[index].last_stamp);
             all[index].continued_by =
                 proofs.iter().filter(|(_, proved)| *proved == own).map(|(id, _)| *id).collect();
+            let of_shards = shard_proofs.iter().filter(|(_, (proved, _))| *proved == own);
+            all[index].shards_continued_by = of_shards.map(|(id, (_, shard))| (*id, *shard)).collect();
             let mut lineage = std::mem::take(&mut all[index].lineage);
             Self::complete(&mut lineage, &all);
             all[index].lineage = lineage;
@@ -128,6 +139,11 @@ impl<'a> Timeline<'a> {
             active.insert(start.id, shards.clone());
         }
         active
+    }
+
+    /// Whether a later timeline has been seen to have a shard's log, although its start did not show that.
+    pub fn was_continued(&self, shard: usize) -> bool {
+        !self.continued_by.is_empty() || self.shards_continued_by.iter().any(|it| it.1 == shard)
     }
 
     /// Whether the store has nothing of a shard from this start of the lineage on.
@@ -177,9 +193,11 @@ impl<'a> Timeline<'a> {
         later: &Lineage,
         is_excused: impl Fn(&TimelineStart, usize) -> bool,
     ) -> Option<usize> {
-        let mut is_proved = false;
+        let (mut is_proved, mut proved) = (false, BTreeSet::new());
         for (distance, start) in later.starts.iter().rev().enumerate() {
             is_proved |= self.continued_by.contains(&start.id);
+            proved.extend(self.shards_continued_by.iter().filter(|it| it.0 == start.id).map(|it| it.1));
+            let is_excused = |start, shard| proved.contains(&shard) || is_excused(start, shard);
             if self.outlasted.contains(&start.id)
                 || !is_proved && self.unseen_at(start, later).any(|shard| !is_excused(start, shard))
             {
@@ -248,6 +266,12 @@ impl<'a> Timeline<'a> {
     }
 }
 
+/// The earlier timeline, its last logical timestamp and the shard, from the name of a proof.
+fn shard_proof(name: &str) -> Option<((TimelineId, Stamp), usize)> {
+    let mut numbers = name.rsplit('/').next()?.split('-').map(|it| it.parse::<u64>().ok());
+    Some(((TimelineId(numbers.next()??), Stamp(numbers.next()??)), numbers.next()?? as usize))
+}
+
 /// The error for timelines of which none follows all the others.
 fn fork<'a, 'b: 'a>(timelines: impl Iterator<Item = &'a Timeline<'b>>) -> Result<Error> {
     let mut kept = Vec::from_iter(timelines.filter(|it| !it.backup.has_expired()));
@@ -300,31 +324,42 @@ impl<'a> Location<'a> {
     }
 
     /// Give each to [`Location::settle`] once the chosen timeline's world is seen to have its transactions.
+    /// A shard that is back has one to itself too, so that it does not wait for one that is lost.
     pub fn doubts(&self) -> Vec<Doubt> {
-        let lineage = &self.chain[0].lineage;
-        let doubt = |other: &Timeline| {
-            let earlier = other.backup.timeline();
+        let (chosen, lineage) = (&self.chain[0], &self.chain[0].lineage);
+        let doubts = |other: &Timeline| {
+            let (earlier, own) = (other.backup.timeline(), chosen.backup.timeline());
             let starts = lineage.starts.iter().skip_while(|it| it.parent != earlier);
-            let shards = BTreeSet::from_iter(starts.flat_map(|start| other.unseen_at(start, lineage)));
-            let tip = |shard: usize| {
-                (ShardId(shard as u16), Tip::new(other.limits[shard].position, other.limits[shard].stamp))
+            let unseen = Vec::from_iter(
+                starts.flat_map(|start| other.unseen_at(start, lineage).map(move |it| (start, it))),
+            );
+            if unseen.is_empty() || other.continued_by.contains(&own) {
+                return Vec::new();
+            }
+            let open =
+                || unseen.iter().filter(|(_, shard)| !other.shards_continued_by.contains(&(own, *shard)));
+            let all = BTreeSet::from_iter(open().map(|it| it.1));
+            let back = open().filter(|(start, shard)| all.len() > 1 && !chosen.is_dormant(start, *shard));
+            let doubt = |only: Option<usize>| {
+                let tip = |&shard: &usize| {
+                    (ShardId(shard as u16), Tip::new(other.limits[shard].position, other.limits[shard].stamp))
+                };
+                let tips = all.iter().filter(|it| only.is_none_or(|only| only == **it)).map(tip).collect();
+                Doubt { earlier, last_stamp: other.last_stamp, only, tips }
             };
-            let is_open =
-                !shards.is_empty() && !other.continued_by.contains(&self.chain[0].backup.timeline());
-            is_open.then(|| Doubt {
-                earlier,
-                last_stamp: other.last_stamp,
-                tips: shards.into_iter().map(tip).collect(),
-            })
+            BTreeSet::from_iter(back.map(|it| Some(it.1))).into_iter().chain([None]).map(doubt).collect()
         };
         let unproved =
             self.chain[1..].iter().filter(|it| it.distance_without(lineage, |_, _| false).is_none());
-        self.others.iter().chain(unproved).filter_map(doubt).collect()
+        self.others.iter().chain(unproved).flat_map(doubts).collect()
     }
 
     /// Records that the chosen timeline lacks none of the transactions that were in doubt.
     pub fn settle(&self, doubt: &Doubt) -> Result<()> {
-        let name = format!("{}/{}", objects::CONTINUES, doubt.earlier);
+        let name = match doubt.only {
+            Some(shard) => format!("{}/{}-{}-{shard}", objects::CONTINUED, doubt.earlier, doubt.last_stamp.0),
+            None => format!("{}/{}", objects::CONTINUES, doubt.earlier),
+        };
         self.chain[0]
             .backup
             .store

@@ -50,10 +50,13 @@ impl Backup<'_> {
 }
 
 /// Whether a timeline's partial point has a transaction from after the next one began, as the original of a copy may.
-fn outlasts(partial: &PartialPoint, next: &Timeline) -> bool {
+fn outlasts(partial: &PartialPoint, own: &Timeline, next: &Timeline) -> bool {
     let Some(start) = next.lineage.starts.last() else { return true };
-    let is_compared =
-        |shard: &ShardId| !partial.stopped.contains(shard) && !next.is_dormant(start, shard.0.into());
+    let is_compared = |shard: &ShardId| {
+        !partial.stopped.contains(shard)
+            && !next.is_dormant(start, shard.0.into())
+            && !own.was_continued(shard.0.into())
+    };
     (0..).map(ShardId).zip(&partial.limits).any(|(shard, it)| is_compared(&shard) && it.stamp >= start.floor)
 }
 
@@ -70,7 +73,10 @@ impl Location<'_> {
         let newest = recent[recent.len() - 1].newest();
         let mut found = None;
         for (index, timeline) in recent.iter().enumerate().rev() {
-            if found.as_ref().is_some_and(|(_, partial)| outlasts(partial, timeline)) {
+            if found
+                .as_ref()
+                .is_some_and(|(own, partial): &(usize, _)| outlasts(partial, &recent[*own], timeline))
+            {
                 break;
             }
             found = timeline.backup.partial_point()?.map(|partial| (index, partial)).or(found);
@@ -99,6 +105,7 @@ impl Location<'_> {
             Some(Err(Failure::Flaw(why, _))) if !point.bases.is_empty() => {
                 let (mut restored, is_consistent) = from_own_base()?;
                 restored.warnings.push(format!("{why}, so later snapshots were used"));
+                restored.damage.push(why);
                 (restored, is_consistent)
             }
             Some(rebuilt) => rebuilt?,
@@ -138,7 +145,11 @@ impl Location<'_> {
         let warning = |clause| format!("WARNING: {clause}.");
         match self.rebuild_partial() {
             Ok(None) => verified.partial = self.unstored_timeline().map(warning),
+            Ok(Some(Partial { restored, .. })) if !restored.damage.is_empty() => {
+                return Err(self.refusal(restored.damage.join("; ")));
+            }
             Ok(Some(Partial { restored, is_mended, index })) => {
+                verified.warnings.extend(restored.warnings);
                 let (time, flag) = (show_time(restored.time), if is_mended { " with --mend" } else { "" });
                 verified.partial = Some(format!(
                     "No writer of {} was found since. The other shards can be restored to {time}{flag}.{}",

@@ -126,7 +126,15 @@ impl Backup<'_> {
         let ids: Vec<_> = (0..base.shard_count).map(ShardId).collect();
         let shards: Vec<Shard> = in_parallel(threads, &ids, load).into_iter().collect::<Attempt<_>>()?;
         let tracks = shards.iter().map(|_| Track::default()).collect();
-        let mut replay = Replay { grid, is_parallel: threads > 1, shards, tracks, bounds: Bounds::default() };
+        let mut replay = Replay {
+            grid,
+            is_parallel: threads > 1,
+            shards,
+            tracks,
+            bounds: Bounds::default(),
+            damage: Vec::new(),
+            warnings: Vec::new(),
+        };
         let numbers: Vec<_> = (base.first_segment..=last).collect();
         let read = |number: &u64| {
             let mut segment = self.segment_with(sequel, *number)?;
@@ -171,6 +179,9 @@ pub struct Replay {
     /// By shard.
     tracks: Vec<Track>,
     pub bounds: Bounds,
+    /// Sentences on the snapshots that could not be used to cross a hole, and on the logs that were given up for lack of one.
+    pub damage: Vec<String>,
+    pub warnings: Vec<String>,
 }
 
 /// How far a replay may go, and what it must note on the way.
@@ -258,6 +269,11 @@ impl Replay {
             self.tracks.push(Track::default());
         }
         shard.0.into()
+    }
+
+    /// Adds the point's shards that are in neither the base nor any log so far.
+    pub fn add_shards_of(&mut self, point: &Point) {
+        self.index_of(ShardId(point.positions.len().saturating_sub(1) as u16));
     }
 
     fn queue(&mut self, shard: ShardId, batches: Option<Vec<Batch>>) -> Attempt<()> {
@@ -367,7 +383,7 @@ impl Replay {
         // By the same reasoning, the positions have the takings of all that has been forgotten so far, unless they are lost.
         self.tracks.iter_mut().for_each(|it| it.forgotten.clear());
         let mut lost = self.unmet(Vec::from_iter(0..self.shards.len()), &[]);
-        self.index_of(ShardId(point.positions.len().saturating_sub(1) as u16));
+        self.add_shards_of(point);
         self.step_all(|bounds, index, at, next| {
             point.positions.get(index).is_some_and(|end| at < *end)
                 && match next {

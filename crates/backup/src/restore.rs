@@ -44,6 +44,8 @@ pub struct Restored {
     pub shards: Vec<Shard>,
     /// Those that had no writer, if the moment is a partial one.
     pub stopped: Vec<ShardId>,
+    /// What is wrong with the objects that a partial moment has had to do without. The warnings say so too.
+    pub damage: Vec<String>,
     /// Damage that was met and worked around.
     pub warnings: Vec<String>,
 }
@@ -62,6 +64,7 @@ impl Restored {
             game,
             shards,
             stopped: Vec::new(),
+            damage: Vec::new(),
             warnings,
         };
         restored.warnings.extend(zonedb_shard::reconcile(&mut restored.shards));
@@ -264,6 +267,7 @@ impl Backup<'_> {
                         Some(Failure::Flaw(why, _)) => vec![format!("{why}, so an older snapshot was used")],
                         _ => Vec::new(),
                     };
+                    warnings.extend(replay.damage.iter().cloned().chain(replay.warnings));
                     let mut shards = replay.shards;
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
@@ -282,6 +286,7 @@ impl Backup<'_> {
                             game,
                             shards,
                             stopped: stopped.to_vec(),
+                            damage: replay.damage,
                             warnings,
                         },
                         is_consistent,

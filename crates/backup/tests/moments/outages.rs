@@ -309,6 +309,66 @@ fn a_zone_may_be_lost_before_a_new_timeline_has_its_snapshot() {
     assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), rows);
 }
 
+/// Bug vellum-1. Neither zone answers at the start, and only zone 0 comes back.
+#[test]
+fn a_zone_that_comes_back_is_proved_without_one_that_is_lost() {
+    let (mut rig, mut rows) = (Rig::new(), [key_at(0, 0), key_at(1, 0), key_at(0, 1)]);
+    rig.plant(rows[0], 0);
+    rig.plant(rows[1], 1);
+    rig.run(3);
+    (rig.late, rig.lost) = (Some(ShardId(0)), Some(ShardId(1)));
+    rig.start_world(5);
+    rig.plant(rows[2], 0);
+    rig.run(8);
+    let location = Location::open(&rig.store, Some(rig.agent.timeline())).unwrap();
+    let provable = location.doubts().into_iter().filter(|it| it.tips.iter().all(|tip| tip.0 == ShardId(0)));
+    provable.for_each(|doubt| location.settle(&doubt).unwrap());
+    rows.sort();
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()), rows);
+}
+
+/// Bug vellum-2. Zone 1's log begins again at a snapshot, and the zone stops before the first moment after that.
+#[test]
+fn a_stopped_zone_does_not_lose_its_snapshot_in_silence() {
+    let mut rig = Rig::new();
+    rig.plant(key_at(0, 0), 0);
+    rig.plant(key_at(1, 0), 1);
+    (rig.trimmed, rig.slow_snapshot) = (rig.shards[0].0.position(), Some(ShardId(0)));
+    rig.restart(5);
+    rig.run(4);
+    (rig.lost, rig.slow_snapshot) = (Some(ShardId(1)), None);
+    rig.run(8);
+    // The closed timeline had begun a base, whose snapshot of zone 1 would do as well.
+    rig.lose(&rig.names("bases").pop().unwrap());
+    assert_eq!(keys(&rig.restore(Target::Latest).unwrap()).len(), 2);
+    let folder = rig.names(&format!("{}/bases", rig.agent.timeline())).remove(0);
+    rig.store.objects().insert(format!("{folder}/00001"), Bytes::new());
+    assert!(rig.verify().unwrap_err().to_string().contains("00001` is truncated or damaged"));
+    assert!(
+        rig.restore(Target::Mended).unwrap().warnings.concat().contains("00001` is truncated or damaged")
+    );
+    rig.lose(&format!("{folder}/00001"));
+    assert!(rig.verify().unwrap().warnings.concat().contains("no snapshot of shard 1"));
+}
+
+/// Bug vellum-5. The shard is added while the agent is away, and is idle afterwards.
+#[test]
+fn a_shard_that_was_added_within_a_hole_goes_on_from_its_snapshot() {
+    let mut rig = Rig::of(vec![Shard::new(ShardId(0), GRID)]);
+    let mut added = Shard::new(ShardId(1), GRID);
+    added.lead(zonedb_shard::Limits::default(), 0);
+    rig.shards.push((added, Vec::new()));
+    rig.map.placements.push(rig.map.placements[0].clone());
+    rig.plant(key_at(0, 0), 0);
+    rig.plant(key_at(1, 0), 1);
+    (rig.trimmed, rig.slow_snapshot) = (rig.shards[0].0.position(), Some(ShardId(0)));
+    rig.restart(5);
+    rig.run(2);
+    rig.lost = Some(ShardId(0));
+    rig.run(8);
+    assert_eq!(keys(&rig.restore(Target::Mended).unwrap()), [key_at(1, 0)]);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     RestartWorld,

@@ -83,6 +83,8 @@ pub struct Rig {
     pub known_commit: Option<Limit>,
     /// No replica of this shard is left.
     pub lost: Option<ShardId>,
+    /// None of this one answers in time for a start.
+    pub late: Option<ShardId>,
     /// The snapshot of this shard is not ready yet.
     pub slow_snapshot: Option<ShardId>,
     /// How far zone 1's clock is behind.
@@ -158,6 +160,7 @@ impl Rig {
             without_writers: false,
             known_commit: None,
             lost: None,
+            late: None,
             slow_snapshot: None,
             lag: Duration::ZERO,
             only_caller: None,
@@ -190,7 +193,13 @@ impl Rig {
 
     /// The logical clock starts anew.
     pub fn begin_timeline(&mut self) {
-        let end = |shard: &Shard| if self.lost == Some(shard.id()) { Stamp(0) } else { shard.stamp() };
+        let end = |shard: &Shard| {
+            if self.lost == Some(shard.id()) || self.late == Some(shard.id()) {
+                Stamp(0)
+            } else {
+                shard.stamp()
+            }
+        };
         let ends = Vec::from_iter(self.shards.iter().map(|(shard, _)| end(shard)));
         let floor = Stamp(ends.iter().max().unwrap().0 + 1);
         self.wall = self.wall + Duration::from_micros(10);

@@ -8,6 +8,7 @@
 //! ID/lineage                 the timelines from which it descends, and its nodes' addresses
 //! ID/began                   the time of its first moment, unless an earlier release stored that
 //! ID/continues/ID            says that the world had all that was stored of that earlier timeline, if `lineage` does not
+//! ID/continued/ID-STAMP-N    the same for shard N alone, while others are in doubt. Only its name counts
 //! ID/keep                    the longest retention that any of its agents has had, unless all were of earlier releases
 //! ID/folders/NAME            written by release 0.4, and no longer read
 //! ID/log/GROUP/NUMBER        segments, numbered from 0 without holes, a thousand to a group
@@ -68,6 +69,7 @@ pub const OLDEST: &str = "oldest";
 pub const LINEAGE: &str = "lineage";
 pub const BEGAN: &str = "began";
 pub const CONTINUES: &str = "continues";
+pub const CONTINUED: &str = "continued";
 pub const KEEP: &str = "keep";
 pub const DIVERGED: &str = "diverged";
 pub const LOG: &str = "log";

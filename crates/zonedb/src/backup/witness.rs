@@ -2,12 +2,13 @@
 
 use super::blocking;
 use anyhow::Context;
+use futures_util::future::join_all;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
-use zonedb_backup::{Location, Loss, Receipt, Store};
+use zonedb_backup::{Doubt, Location, Loss, Receipt, Store};
 use zonedb_format::command::AgentNote;
 use zonedb_format::map::Map;
 use zonedb_model::TimelineId;
@@ -25,16 +26,19 @@ pub async fn settle_doubts(
     timeline: TimelineId,
     trunk: TimelineId,
 ) {
-    let settle = async || {
-        let (opened, mut is_settled) = (store.clone(), true);
-        for doubt in blocking(move || Location::open(&*opened, Some(timeline)).map(|it| it.doubts())).await? {
-            let store = store.clone();
-            match operator.has_committed(trunk, doubt.tips.clone()).await? {
-                true => blocking(move || Location::open(&*store, Some(timeline))?.settle(&doubt)).await?,
-                false => is_settled = false,
-            }
+    let settle_one = async |doubt: Doubt| {
+        let (store, is_proved) = (store.clone(), operator.has_committed(trunk, doubt.tips.clone()).await?);
+        if is_proved {
+            blocking(move || Location::open(&*store, Some(timeline))?.settle(&doubt)).await?;
         }
-        anyhow::Ok(is_settled)
+        anyhow::Ok(is_proved)
+    };
+    let settle = async || {
+        let store = store.clone();
+        let doubts = blocking(move || Location::open(&*store, Some(timeline)).map(|it| it.doubts())).await?;
+        // Each waits for the nodes that are away.
+        let settled = join_all(doubts.into_iter().map(&settle_one)).await;
+        anyhow::Ok(settled.into_iter().all(|it| it.unwrap_or(false)))
     };
     let mut pause = FIRST_PAUSE;
     while !settle().await.unwrap_or(false) {
