@@ -15,7 +15,7 @@ Gateway threads tell the writer of each busy zone how many of their clients watc
 | Which zone is blamed | For each client, the busiest that it reads | By reasoning: with the client's own zone, a flood across the border escapes. With all that it reads, a crowd gets the farmers next door refused |
 | What lateness is | The median wait for the thread, without waits for sockets and edges, and without the queues of heavy identities and arrivals | By reasoning: with waits for edges, one slow edge of two makes every gateway report half of its watchers late |
 | Who reports | Prompt threads too, twice a second, but only of zones with about 250 changes a second | By reasoning: if only late ones did, one slow gateway would look like all |
-| What a call weighs | One, or its bytes in the log over 256 | A count alone misses a call that changes a thousand rows |
+| What a call weighs | Against the limit for heavy callers, one, or its bytes in the log over 256. Against that for everybody, one | A count alone misses a call that changes a thousand rows |
 | Guests | They count only where no signed-in player watches | Anyone can make any number of them late |
 
 The limit is the lower of two.
@@ -35,6 +35,8 @@ And one process that is late alone must not limit the zone for everybody, so onl
 
 **At first, one late process limited nobody while a quarter of the watchers were prompt elsewhere.** That is the safest reading of "one slow gateway must not throttle a zone". But no two gateways are equally loaded.
 In `flood.toml` the writer held the flood just where one gateway had rounds of 0.1 s, and the other had rounds of up to 3.7 s. The players' p99 was 4.5 s, and 20% of their calls failed. So a part of the watchers may now limit a small part of the callers.
+
+**At first, bytes counted against the limit for everybody too.** A step over a border writes the player's belongings, so its next call was refused by the zone that it had left. A run of a fifth of `three_armies.toml` had 370 refusals by writers with rounds of under a second, which led to this by reading. A call that would only be sent on is no longer refused either.
 
 **A flood of plain steps did no harm to measure.** 40,000 a second among nearest-K views left a p99 of 68 ms with or without the limit. The workload's clients teleport within the fair, so that each call enters and leaves views.
 

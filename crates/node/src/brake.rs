@@ -1,7 +1,7 @@
 //! Limits a zone's callers while the clients that watch the zone cannot be shown its changes in time.
 //!
 //! A change costs each of its watchers' gateways work, wherever its caller is connected and whatever that caller watches. Only
-//! the writer sees all the callers, so it sets one limit on the rate of each. Those who stay below it are never refused.
+//! the writer sees all the callers, so it limits the rate of each. Those who stay below the limits are never refused.
 //!
 //! - If a few *heavy* callers make much of the zone's changes, the limit falls until the watchers are prompt, and then rises.
 //!   It never falls to a rate at which people play.
@@ -14,7 +14,7 @@ use zonedb_format::watchers::{
     CALLS_A_LATE_FRAME, LATE_AFTER, PROMPT_WITHIN, REPORT_EVERY, REPORT_LATE_EVERY, Watchers, calls_a_frame,
 };
 use zonedb_model::planted::Bug;
-use zonedb_model::{FastMap, Key, Moment, rare};
+use zonedb_model::{FastMap, Key, Moment};
 
 /// The limits are set anew this often.
 const STEP: Duration = REPORT_LATE_EVERY;
@@ -60,7 +60,7 @@ impl Default for Thresholds {
     }
 }
 
-/// One zone's limit on each caller's rate.
+/// One zone's limits on each caller's rate.
 #[derive(Default)]
 pub struct Brake {
     /// Each thread's last reports, and when they came.
@@ -74,24 +74,26 @@ pub struct Brake {
     /// The rate of all callers together, and that below which nobody is refused.
     rate: f32,
     rate_min: f32,
+    /// The limit that only heavy callers meet. A large call counts as several against it.
     heavy_limit: Option<f32>,
-    /// The lateness that several processes have had lately.
+    /// The lateness that several processes have had lately, and the limit that follows from it. Each call counts once
+    /// against that, or an ordinary player would be refused after a crossing.
     shared_lateness: Duration,
-    /// The lower of the heavy callers' limit and of that which follows from the shared lateness.
-    limit: Option<f32>,
+    common_limit: Option<f32>,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Caller {
     rate: f32,
-    /// How many calls it was ahead of the limit at its last call, and when that was.
-    ahead: f32,
+    /// How many calls it was ahead of each of [`Brake::limits`] at its last call, and when that was.
+    ahead: [f32; 2],
     called_at: Moment,
 }
 
 impl Caller {
-    fn ahead_at(&self, now: Moment, limit: f32) -> f32 {
-        (self.ahead - limit * (now - self.called_at).as_secs_f32()).max(0.0)
+    fn ahead_at(&self, now: Moment, limits: [Option<f32>; 2]) -> [f32; 2] {
+        let passed = (now - self.called_at).as_secs_f32();
+        [0, 1].map(|index| limits[index].map_or(0.0, |limit| (self.ahead[index] - limit * passed).max(0.0)))
     }
 }
 
@@ -126,13 +128,15 @@ impl Brake {
             return true;
         }
         self.step_if_due(now, thresholds);
-        let Some(limit) = self.limit.filter(|_| self.rate > self.rate_min) else { return true };
-        let ahead = self.callers.get(&caller).map_or(0.0, |it| it.ahead_at(now, limit));
-        let is_admitted = ahead + 1.0 <= CALLS_A_LATE_FRAME.max(limit * BURST.as_secs_f32());
-        if !is_admitted {
-            rare!("node: a call was declined because its zone's watchers were late");
-        }
-        is_admitted
+        let Some(caller) = self.callers.get(&caller).filter(|_| self.rate > self.rate_min) else {
+            return true;
+        };
+        let ahead = caller.ahead_at(now, self.limits());
+        std::iter::zip(ahead, self.limits()).all(|(ahead, limit)| ahead + 1.0 <= burst(limit))
+    }
+
+    fn limits(&self) -> [Option<f32>; 2] {
+        [self.heavy_limit, self.common_limit]
     }
 
     /// Counts a call that has added so many bytes to the log.
@@ -141,14 +145,14 @@ impl Brake {
         if !self.is_counting || bytes == 0 {
             return;
         }
-        let (calls, caller) =
-            ((bytes as f32 / BYTES_A_CALL).max(1.0), self.callers.entry(caller).or_default());
+        let (calls, limits) = ((bytes as f32 / BYTES_A_CALL).max(1.0), self.limits());
+        let caller = self.callers.entry(caller).or_default();
         caller.rate += calls / MEMORY.as_secs_f32();
         self.rate += calls / MEMORY.as_secs_f32();
-        if let Some(limit) = self.limit {
-            let most = CALLS_A_LATE_FRAME + limit * DEBT_MAX.as_secs_f32();
-            (caller.ahead, caller.called_at) = ((caller.ahead_at(now, limit) + calls).min(most), now);
-        }
+        let [heavy, common] = caller.ahead_at(now, limits);
+        let most = self.heavy_limit.map_or(0.0, |limit| limit * DEBT_MAX.as_secs_f32());
+        (caller.ahead, caller.called_at) =
+            ([(heavy + calls).min(most), (common + 1.0).min(burst(self.common_limit))], now);
     }
 
     fn step_if_due(&mut self, now: Moment, thresholds: Thresholds) {
@@ -165,16 +169,16 @@ impl Brake {
             true => self.shared_lateness.mul_f32(kept) + audience.lateness.mul_f32(1.0 - kept),
             false => Duration::ZERO,
         };
-        self.limit = self.heavy_limit.into_iter().chain(common_limit(self.shared_lateness)).reduce(f32::min);
-        self.is_counting = audience.lateness_of_a_part > PROMPT_WITHIN || self.limit.is_some();
+        self.common_limit = common_limit(self.shared_lateness);
+        self.is_counting = audience.lateness_of_a_part > PROMPT_WITHIN || self.heavy_limit.is_some();
         if !self.is_counting {
             (self.callers, self.rate) = Default::default();
         }
         self.rate *= kept;
-        let limit = self.limit.unwrap_or(HEAVY_RATE_MAX);
+        let limits = self.limits();
         self.callers.retain(|_, caller| {
             caller.rate *= kept;
-            caller.rate >= FORGOTTEN_RATE || caller.ahead_at(now, limit) > 0.0
+            caller.rate >= FORGOTTEN_RATE || caller.ahead_at(now, limits) != [0.0; 2]
         });
     }
 
@@ -240,6 +244,11 @@ fn lateness_of<'a>(one_in: u64, reports: impl Iterator<Item = &'a Watchers> + Cl
         passed >= (one_in - 1) * u64::from(all)
     });
     (all, beyond.next().map_or(Duration::ZERO, |it| it.lateness))
+}
+
+/// How many calls a caller may be ahead of a limit.
+fn burst(limit: Option<f32>) -> f32 {
+    CALLS_A_LATE_FRAME.max(limit.unwrap_or(0.0) * BURST.as_secs_f32())
 }
 
 /// The rate that everybody is allowed at this lateness. It sets in gradually, or all calls would be taken and refused by turns.

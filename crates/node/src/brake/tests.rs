@@ -115,6 +115,13 @@ fn where_most_processes_are_late_the_most_frequent_callers_are_refused_first() {
     assert!((70..80).contains(&players), "{players}");
 }
 
+/// A step over a border writes the player's belongings to the log.
+#[test]
+fn an_ordinary_players_large_calls_count_once_against_the_limit_for_everybody() {
+    let threads = [(1, SIGNED_IN, 500, 800), (2, SIGNED_IN, 500, 800)];
+    assert_eq!(refused(&threads, [PLAYERS, (50, 2, 4000)]), [0, 0]);
+}
+
 #[test]
 fn limits_end_once_the_watchers_are_prompt_or_their_gateways_are_gone() {
     let threads = |late| [(1, SIGNED_IN, 500, late), (2, SIGNED_IN, 500, late)];

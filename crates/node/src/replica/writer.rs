@@ -235,8 +235,14 @@ impl Writing<'_> {
         // A player who has written too much may still come and go.
         let limited = if matches!(request.ask, Ask::Call(_)) { usage } else { Usage::default() };
         node.accounts.check_bytes(limited, self.counted_log_bytes(), uncommitted, &node.config.limits)?;
-        let caller = if let Ask::Call(call) = &request.ask { Some(call.id.caller) } else { None };
-        if caller.is_some_and(|it| !self.writer.brake.admits(node.now, it, node.config.limits.brake)) {
+        let call = if let Ask::Call(call) = &request.ask { Some(call) } else { None };
+        // A call that is only sent on, or given its first answer again, costs no watcher anything.
+        if let Some(call) = call
+            && !self.writer.brake.admits(node.now, call.id.caller, node.config.limits.brake)
+            && self.shard.leads_to(call.row)
+            && self.shard.committed_answer(call).is_none()
+        {
+            rare!("node: a call was declined because its zone's watchers were late");
             return Err(Decline::Overloaded);
         }
         self.progress.was_asked = true;
@@ -274,7 +280,7 @@ impl Writing<'_> {
             node.tell_of_reconnection(shard, news);
         }
         let bytes = (shard.uncommitted_bytes() - uncommitted) as u64;
-        caller.into_iter().for_each(|caller| writer.brake.charge(node.now, caller, bytes));
+        call.into_iter().for_each(|call| writer.brake.charge(node.now, call.id.caller, bytes));
         Ok(bytes)
     }
 
