@@ -832,6 +832,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [desk-9](bugs/desk-9-first-tick-after-release-0-4-loses-the-stop.md) | The first tick after the upgrade from release 0.4 loses the periods of the stop | open |
 | [history-1](bugs/history-1-kick-locks-out-new-sessions.md) | After a kick, a healthy zone turns a player's new sessions away for as long as kicks go on | fixed |
 | [k-queue-place](bugs/k-queue-place.md) | A client loses its place in the queue of logins if it reconnects | partly fixed |
+| [sluice-2](bugs/sluice-2-place-is-lost-after-a-minute.md) | A place in the queue of logins is lost at a reconnect, once the edges have run for a minute | fixed |
+| [sluice-3](bugs/sluice-3-brake-takes-under-a-thousand.md) | A zone with late watchers takes fewer than its 1,000 calls a second | fixed |
 | [panel-3](bugs/panel-3-expelled-member-stays-in-the-lair.md) | In Wolfmarch, a member who is expelled stays in the guild's lair | fixed |
 | [panel-4](bugs/panel-4-small-faults-of-the-pages.md) | The console and the example games have small faults of display | fixed |
 | [peak-2](bugs/peak-2-rolling-restart-piles-players-up.md) | The documented rolling restart piles players on a few gateways, and calls fail | fixed |

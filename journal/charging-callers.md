@@ -36,7 +36,8 @@ And one process that is late alone must not limit the zone for everybody, so onl
 **At first, one late process limited nobody while a quarter of the watchers were prompt elsewhere.** That is the safest reading of "one slow gateway must not throttle a zone". But no two gateways are equally loaded.
 In `flood.toml` the writer held the flood just where one gateway had rounds of 0.1 s, and the other had rounds of up to 3.7 s. The players' p99 was 4.5 s, and 20% of their calls failed. So a part of the watchers may now limit a small part of the callers.
 
-**At first, bytes counted against the limit for everybody too.** A step over a border writes the player's belongings, so its next call was refused by the zone that it had left. A run of a fifth of `three_armies.toml` had 370 refusals by writers with rounds of under a second, which led to this by reading. A call that would only be sent on is no longer refused either.
+**At first, bytes counted against the limit for everybody too.** A step over a border writes the player's belongings, so its next call was refused by the zone that it had left. A run of a fifth of `three_armies.toml` had 370 refusals by writers with rounds of under a second, which led to this by reading. The metric does not tell those from a busy node's own refusals, and a later run without the mistake had 1,473, with later gateways and busier nodes. In one run of a build that told them apart, there were none of either kind.
+A call that would only be sent on is no longer refused either.
 
 **A flood of plain steps did no harm to measure.** 40,000 a second among nearest-K views left a p99 of 68 ms with or without the limit. The workload's clients teleport within the fair, so that each call enters and leaves views.
 
@@ -56,14 +57,14 @@ On real processes, each run had eight cores of a busy machine, where gateways wa
 | `flood.toml` | The players' p99 from 3 s on, ms | Their calls that failed | Resets | The flood's commits a second |
 |---|--:|--:|--:|--:|
 | Before, in two runs | 8,495, 8,536 | 38%, 39% | 764, 940 | 39,800, 37,500 |
-| With the limit, in three | 211, 152, 221 | 0.002%, 0, 0 | 0 | 17,400, 18,700, 20,500 |
+| With the limit, in five | 211, 152, 221, 173, 361 | At most 0.002% | 0 | 16,800 to 22,100 |
 
-`flash_crowd.toml` offers three times the calls that its gateways take, all from the crowd's own watchers. These are single runs. Its bystanders were within their bounds in the surge before too, so the limit adds little here: it made 1.4% of the refusals.
+`flash_crowd.toml` offers three times the calls that its gateways take, all from the crowd's own watchers. Its bystanders were within their bounds in the surge before too, and the limit makes only 1 to 3% of the refusals, so it shows no gain here. Ten seconds after the surge, the bystanders' p99 was 97 to 131 ms with it and 121 before, against a bound of 100.
 
 | In the surge | The bystanders' p99, ms | Their logins' p99, ms | Their calls that failed | The crowd's p99, s | Its resets | Its commits a second |
 |---|--:|--:|--:|--:|--:|--:|
-| Before | 108 | 97 | 0 | 4.2 | 12 | 13,000 |
-| With the limit | 136 | 158 | 0 | 2.3 | 0 | 15,000 |
+| Before, in one run | 108 | 97 | 0 | 4.2 | 12 | 13,000 |
+| With the limit, in three runs | 136, 120, 145 | 158, 131, 159 | 0 | 2.3, 3.7, 4.2 | 0, 12, 242 | 15,000, 12,900, 11,400 |
 
 At half that rate the limit never acted, since the two gateways were late at different times. The crowd then had 44 resets with it, and 78 without.
 

@@ -20,3 +20,5 @@ The fix adds two records, so it works only from cluster version 4 on. A prompt g
 `a_client_stays_until_the_gateway_where_it_belongs_is_as_prompt_as_its_own` in the gateway's tests shows the bug with `Bug::HandOverToLateGateways` planted. Its neighbours, and the edge's tests, cover the exceptions.
 
 **The fix has not been seen to work on real processes.** The finder's script was cut off by a time limit in all six runs, with and without the fix. The finder also saw a second cause, in a crowd that only teleports within its square, which is untraced and has no test.
+
+With the fix and [the writer's limit](../charging-callers.md), the script has since run once to its end, on 12 cores of a busy machine. It failed: 26% of the crowd's calls were refused, and the three gateways had 1,596, 1,700 and 2,498 clients and were 77, 91 and 98% busy. So the crowd is spread better than it was, but its calls still fail.

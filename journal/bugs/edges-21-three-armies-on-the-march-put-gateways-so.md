@@ -119,3 +119,8 @@ The bug stays open for what is left:
 - Some gateways of `three_armies.toml` have room, so about 20,000 connections were still ended for overload. Its clients connect directly, so no edge can take them to those gateways.
 - `a_deep_overload_leaves_no_client_far_behind` still fails.
 - No workload has had the three runs in a row that were asked for.
+
+## Since zones limit their callers
+
+[A zone's writer now limits its callers](../charging-callers.md) by its watchers' lateness. That does not end this bug. Marchers are ordinary callers, and where one gateway is late and the others are not, the writer must not refuse them all.
+Four runs of 0.22 of `three_armies.toml`, on two gateways that had about three quarters of a core each, kept every promise and reset nobody. Of their calls 0.15 to 1.3% failed. The whole workload has not run since.

@@ -10,6 +10,7 @@ In [one run](../runs-of-release-0.5.md) of `login_wave.toml` on `2ddc557b`, 15,0
 ## Cause
 
 Most of it is probably [brink-6](brink-6-stutters-shut-the-queue.md), which is fixed. The whole workload has not been run since, and [runs of a third of it](../room-for-logins.md#measurements) were too noisy to tell.
+In one run of 0.13 of it, on two gateways that had just over half a core each, logins had a p99 of 2.1 s, and those who were playing 287 ms. At 0.2 those gateways were full, and logins waited for 24 s.
 
 ## Test
 

@@ -71,9 +71,10 @@ pub struct Brake {
     /// Whether calls are counted, which they are only while the watchers are not prompt or a limit remains.
     is_counting: bool,
     callers: FastMap<Key, Caller>,
-    /// The rate of all callers together, and that below which nobody is refused.
+    /// The rate of all callers together.
     rate: f32,
-    rate_min: f32,
+    /// How many calls the zone was behind the rate that it always takes, and when. While it is behind, nobody is refused.
+    spare: (f32, Moment),
     /// The limit that only heavy callers meet. A large call counts as several against it.
     heavy_limit: Option<f32>,
     /// The lateness that several processes have had lately, and the limit that follows from it. Each call counts once
@@ -128,9 +129,10 @@ impl Brake {
             return true;
         }
         self.step_if_due(now, thresholds);
-        let Some(caller) = self.callers.get(&caller).filter(|_| self.rate > self.rate_min) else {
-            return true;
-        };
+        let (rate, (spare, since)) = (thresholds.calls_a_second as f32, self.spare);
+        let most = (rate * MEMORY.as_secs_f32()).max(1.0);
+        self.spare = ((spare.max(-most) + rate * (now - since).as_secs_f32()).min(most), now);
+        let Some(caller) = self.callers.get(&caller).filter(|_| self.spare.0 < 1.0) else { return true };
         let ahead = caller.ahead_at(now, self.limits());
         std::iter::zip(ahead, self.limits()).all(|(ahead, limit)| ahead + 1.0 <= burst(limit))
     }
@@ -149,6 +151,7 @@ impl Brake {
         let caller = self.callers.entry(caller).or_default();
         caller.rate += calls / MEMORY.as_secs_f32();
         self.rate += calls / MEMORY.as_secs_f32();
+        self.spare.0 -= calls;
         let [heavy, common] = caller.ahead_at(now, limits);
         let most = self.heavy_limit.map_or(0.0, |limit| limit * DEBT_MAX.as_secs_f32());
         (caller.ahead, caller.called_at) =
@@ -160,7 +163,7 @@ impl Brake {
         if span < STEP {
             return;
         }
-        (self.stepped_at, self.rate_min) = (now, thresholds.calls_a_second as f32);
+        self.stepped_at = now;
         let audience =
             Some(self.audience(now)).filter(|it| it.count >= thresholds.watchers).unwrap_or_default();
         let kept = (-span.div_duration_f32(MEMORY)).exp();

@@ -34,6 +34,8 @@ const SATURATED_CHECKS: u32 = 3;
 
 /// A client that connects again keeps its place if that place's turn passed less than this long ago, or at most twice that.
 const TURN_KEPT_FOR: Duration = Duration::from_secs(30);
+/// Its ticket is worked out anew each time, and so varies by up to this many microseconds.
+const TICKETS_VARY_BY: Ticket = 1_000_000;
 
 /// About when a client came that found no opening, in microseconds. That may be before the edge started. No two are equal: a
 /// ticket is even, unless it is that of an earlier connection.
@@ -47,7 +49,9 @@ pub struct Logins {
     /// The tickets of the clients that have yet to be screened.
     unscreened: FastSet<Ticket>,
     last_ticket: Ticket,
-    /// The tickets whose turns came at the last two looks, and when the later of those was.
+    /// The latest ticket whose turn has come.
+    turn: Ticket,
+    /// What that was at the last two looks, and when the later of those was.
     turns: ([Ticket; 2], Moment),
     /// The openings that are left, or `None` while nothing limits them.
     openings: Option<f64>,
@@ -90,6 +94,7 @@ impl Logins {
             held,
             unscreened,
             last_ticket,
+            turn: Ticket::MIN,
             turns: ([Ticket::MIN; 2], Moment(0)),
             openings,
             free_sockets,
@@ -124,18 +129,18 @@ impl Logins {
     /// The ticket of a client that has come again, and that first came so long ago.
     fn earlier_ticket(&self, now: Moment, waited: Duration) -> Option<Ticket> {
         let came = now.0.cast_signed().checked_sub(waited.as_micros().try_into().ok()?)? | 1;
-        (came..)
-            .step_by(2)
-            .find(|it| !self.queue.contains_key(it))
-            .filter(|it| self.turns.0.iter().any(|turn| it >= turn))
+        let has_missed_turn = came.saturating_add(TICKETS_VARY_BY) < self.turns.0[0];
+        (came..).step_by(2).find(|it| !self.queue.contains_key(it)).filter(|_| !has_missed_turn)
     }
 
     /// Notes how far the queue has got, so that nobody goes to the front long after its turn.
     fn note_turn(&mut self, now: Moment) {
+        if self.queue.is_empty() && self.openings.is_none_or(|left| left >= 1.0) {
+            self.turn = now.0.cast_signed();
+        }
         let ([_, last], looked_at) = self.turns;
         if now - looked_at >= TURN_KEPT_FOR {
-            let next = self.queue.first_key_value().map_or(now.0.cast_signed(), |(ticket, _)| *ticket);
-            self.turns = ([last, next], now);
+            self.turns = ([last, self.turn], now);
         }
     }
 
@@ -293,6 +298,7 @@ impl Edge {
             rare!("edge: a newcomer is let in from the queue of logins");
             let (&ticket, &(slot, ..)) = self.logins.queue.first_key_value().expect("it is not empty");
             self.logins.leave(Some(ticket));
+            self.logins.turn = self.logins.turn.max(ticket);
             self.sessions.get(slot).expect("a closed client leaves the queue").ticket = None;
             self.attach_anywhere(slot);
         }

@@ -122,6 +122,16 @@ fn an_ordinary_players_large_calls_count_once_against_the_limit_for_everybody() 
     assert_eq!(refused(&threads, [PLAYERS, (50, 2, 4000)]), [0, 0]);
 }
 
+/// Bug sluice-3.
+#[test]
+fn a_zone_takes_all_of_its_thousand_calls_a_second() {
+    let threads = [(1, SIGNED_IN, 10, 900), (2, SIGNED_IN, 40, PROMPT)];
+    assert_eq!(refused(&threads, [(40, 2, 100), (2, 455, 100)]), [0, 0]);
+    // The two get the 920 that the others leave.
+    let [players, services] = refused(&threads, [(40, 2, 100), (2, 1000, 100)]);
+    assert!(players == 0 && (50..=55).contains(&services), "{players}, {services}");
+}
+
 #[test]
 fn limits_end_once_the_watchers_are_prompt_or_their_gateways_are_gone() {
     let threads = |late| [(1, SIGNED_IN, 500, late), (2, SIGNED_IN, 500, late)];

@@ -219,12 +219,33 @@ fn a_place_outlasts_the_gateway_that_remembers_it() {
     assert_eq!(world.last_told(0), Some(&ServerMessage::Queued { place: 1 }), "it has lost its place");
 }
 
+/// Bug sluice-2. The place at the head of a queue counted as one whose turn had come.
+#[test]
+fn a_place_is_kept_for_as_long_as_nobody_behind_it_is_let_in() {
+    let mut world = World::full(1);
+    world.crowd(0..1);
+    world.edge.on_disconnect(ConnectionId(0));
+    world.run(2 * SECOND);
+    world.crowd(1..2);
+    for _ in 0..70 {
+        world.run(SECOND);
+        world.edge.on_client(world.now, ConnectionId(1), ClientMessage::Ping);
+    }
+    world.crowd(0..1);
+    world.run(2 * SECOND);
+    let places = [0, 1].map(|id| world.last_told(id).cloned());
+    assert_eq!(places, [1, 2].map(|place| Some(ServerMessage::Queued { place })));
+}
+
 #[test]
 fn a_client_that_comes_back_long_after_its_turn_goes_to_the_back() {
     for (away, place) in [(25, 1), (65, 11)] {
         let mut world = World::full(1);
         world.crowd(0..1);
         world.edge.on_disconnect(ConnectionId(0));
+        world.run(2 * SECOND);
+        world.grant(&[None], 0);
+        world.grant(&[Some(0)], 0);
         world.run(away * SECOND);
         world.crowd(1..11);
         world.crowd(0..1);
