@@ -53,4 +53,4 @@ No stored type has changed. A stopped shard's position may be the greatest numbe
 
 One test loses a zone at each place in every sequence of three restarts, trimmed logs and slow snapshots, which makes 500 cases. The simulator restores up to 12 partial moments of each run, and reads the history up to them. Its faults lose no zone for good, so it is the first test that finds these bugs.
 
-A restore still takes longer as an outage lasts. A row that went to the stopped zone within a hole of its sender's log cannot be given back, since the store has it nowhere. By a tester's reading, nor can those that the same sender gave it before that hole, because a queue is restored only without a break.
+A restore still takes longer as an outage lasts. A row that went to the stopped zone within a hole of its sender's log cannot be given back, since the store has it nowhere. A tester read that those from before the hole were then dropped too, because a queue was restored only without a break. Empty envelopes now fill the break. `mending_gives_back_a_row_from_before_its_senders_hole` was seen to fail without that.

@@ -260,7 +260,7 @@ impl Backup<'_> {
             match replayed {
                 Ok((mut replay, is_consistent)) => {
                     let taken = replay.taken_by_stopped();
-                    zonedb_shard::send_again(&mut replay.shards, taken);
+                    let lost = zonedb_shard::send_again(&mut replay.shards, taken);
                     let (game_version, game) =
                         sequel.last().unwrap_or(&self).game_for(point, &replay.shards)?;
                     let mut warnings = match failure {
@@ -272,7 +272,7 @@ impl Backup<'_> {
                     if !game.schema.shared_tables().is_empty() && shards.len() == world.grid.zone_count() {
                         shards.push(Shard::new(world.grid.shared_shard(), world.grid));
                     }
-                    let mended = zonedb_shard::reconcile_with_stopped(&mut shards, stopped);
+                    let mended = zonedb_shard::reconcile_with_stopped(&mut shards, stopped, lost);
                     let is_consistent = is_consistent && mended.is_empty();
                     warnings.extend(mended);
                     return Ok((

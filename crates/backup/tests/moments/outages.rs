@@ -369,6 +369,33 @@ fn a_shard_that_was_added_within_a_hole_goes_on_from_its_snapshot() {
     assert_eq!(keys(&rig.restore(Target::Mended).unwrap()), [key_at(1, 0)]);
 }
 
+/// Zone 0 forgets one row for the stopped zone before a hole in its log, and one within it, which the store has nowhere.
+#[test]
+fn mending_gives_back_a_row_from_before_its_senders_hole() {
+    let mut rig = Rig::new();
+    rig.lost = Some(ShardId(1));
+    for n in [0, 2] {
+        rig.run(2);
+        rig.plant(key_at(0, n), 1);
+        rig.carry(0, 1);
+        rig.plant(key_at(0, n + 1), 0);
+    }
+    rig.trimmed = rig.shards[0].0.position();
+    rig.restart(5);
+    rig.run(10);
+    let (restored, rows) = (rig.restore(Target::Mended).unwrap(), [0, 1, 3].map(|n| key_at(0, n)));
+    assert_eq!(keys(&restored), rows);
+    assert!(restored.warnings.concat().contains("from shard 0 to shard 1"));
+
+    let mut rig = Rig::of(restored.shards);
+    rig.carry(0, 1);
+    rig.carry(1, 0);
+    rig.run(3);
+    let restored = check(&rig);
+    assert_eq!((keys(&restored), restored.warnings), (rows.to_vec(), vec![]));
+    assert_eq!(restored.shards[1].image().rows().count(), 1);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     RestartWorld,

@@ -20,17 +20,30 @@ pub fn under_way(shards: &[Shard]) -> impl Iterator<Item = &Envelope> {
 }
 
 /// Gives forgotten envelopes back to their senders, if their receivers lack the transactions that took them. Those of each
-/// queue must be the last that have left it, in order.
-pub fn send_again(shards: &mut [Shard], forgotten: Vec<Envelope>) {
+/// queue must be in order. Empty ones take the places of any later ones that are missing, which the returned sentences tell.
+pub fn send_again(shards: &mut [Shard], forgotten: Vec<Envelope>) -> Vec<String> {
+    let mut lost = Vec::new();
     for envelope in forgotten.into_iter().rev() {
-        let is_untaken = envelope.seq > taken(shards, envelope.from, envelope.to);
-        let outbox = &mut shards[usize::from(envelope.from.0)].state_to_restore().system_state.outbox;
-        if let Some(queue) =
-            outbox.get_mut(&envelope.to).filter(|it| is_untaken && it.last_removed() == envelope.seq)
-        {
-            queue.undo_pop(envelope);
+        let (from, to) = (envelope.from, envelope.to);
+        let is_untaken = envelope.seq > taken(shards, from, to);
+        let outbox = &mut shards[usize::from(from.0)].state_to_restore().system_state.outbox;
+        let Some(queue) = outbox.get_mut(&to).filter(|it| is_untaken && it.last_removed() >= envelope.seq)
+        else {
+            continue;
+        };
+        if queue.last_removed() > envelope.seq {
+            lost.push(format!(
+                "some rows and messages from shard {from} to shard {to} are in neither's stored log"
+            ));
         }
+        while queue.last_removed() > envelope.seq {
+            let mut filler = Envelope { seq: queue.last_removed(), bytes: 0, ..envelope.clone() };
+            empty(&mut filler);
+            queue.undo_pop(filler);
+        }
+        queue.undo_pop(envelope);
     }
+    lost
 }
 
 pub(crate) fn edit_under_way(shards: &mut [Shard], mut edit: impl FnMut(&mut Envelope)) {

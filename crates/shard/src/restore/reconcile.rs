@@ -70,12 +70,13 @@ pub fn disagreements(shards: &[Shard]) -> Vec<String> {
 
 /// Removes the [`disagreements`], and returns them. A consistent cut is left as it is.
 pub fn reconcile(shards: &mut [Shard]) -> Vec<String> {
-    reconcile_with_stopped(shards, &[])
+    reconcile_with_stopped(shards, &[], Vec::new())
 }
 
 /// The same for a cut in which the `stopped` shards lack their last transactions, and have not run on without them.
-pub fn reconcile_with_stopped(shards: &mut [Shard], stopped: &[ShardId]) -> Vec<String> {
-    let found = disagreements(shards);
+/// `lost` has the losses that are known already, and that the shards may not show.
+pub fn reconcile_with_stopped(shards: &mut [Shard], stopped: &[ShardId], lost: Vec<String>) -> Vec<String> {
+    let found = [lost, disagreements(shards)].concat();
     if !found.is_empty() {
         shards.iter_mut().for_each(|shard| shard.state_to_restore().system_state.lost_history = None);
         for (from, to, first) in renumbered(shards) {
