@@ -373,6 +373,8 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [loom-8](bugs/loom-8-move-forgets-a-migration.md) | A move forgets a migration that its game leaves out, and it then runs on every row | fixed |
 | [loom-9](bugs/loom-9-renamed-function-whose-name-is-reused.md) | A renamed migration, start hook or tick runs again if another takes its name | partly fixed |
 | [quill-6](bugs/quill-6-moved-world-fires-a-timer-again.md) | After a move, a reloaded line fired its timer again | fixed |
+| [vellum-3](bugs/vellum-3-drop-leaves-a-dropped-owner.md) | `--drop` of a renamed table's former name let rows keep a dropped owner | fixed |
+| [vellum-4](bugs/vellum-4-rows-come-again-after-a-rename.md) | Rows without keys were created again after a name was reused or a column widened | fixed |
 | [x-rim-beside-a-narrowed-mirror](bugs/x-rim-beside-a-narrowed-mirror.md) | The check of rims fails in one seed, just after a mirror has been narrowed | fixed |
 
 ## Security

@@ -14,7 +14,7 @@ use zonedb_model::{Cells, ColumnId, Key, NewRow, Point, TableId, Value, codec};
 /// A summary of a load's rows.
 #[derive(Default)]
 pub(crate) struct Contents {
-    /// Under the present names, and under the first ones if the game has had others.
+    /// One for each of the [`Labels`] that differ in this game.
     namings: Vec<Naming>,
     /// For each table of the load: the columns that have a default which no row has had so far, each with that default.
     unused_defaults: BTreeMap<TableId, Vec<(Field, Value)>>,
@@ -26,10 +26,21 @@ fn hash(bytes: &[u8]) -> u64 {
     first_word(&digest(&SHA256, bytes))
 }
 
-/// A load's rows without any id. A move keeps the present names and no ids, and a rename keeps the first names.
+/// What stands for tables and columns in a row's hash. No one kind outlasts all that can happen to a world.
+#[derive(Clone, Copy)]
+enum Labels {
+    /// These outlast a move, which changes ids.
+    PresentNames,
+    /// These outlast renames, also after a move. A column's is forgotten once another column takes it.
+    FirstNames,
+    /// Columns have their first ids, which outlast every publish. Tables have their first names.
+    FirstIds,
+}
+
+/// A load's rows under one kind of [`Labels`].
 #[derive(Default)]
 struct Naming {
-    /// The name of each of the game's tables, with those of its columns.
+    /// The label of each of the game's tables, with those of its columns.
     names: BTreeMap<TableId, (String, BTreeMap<ColumnId, String>)>,
     /// The sum of the hashes of the rows that have no keys, so their order does not matter.
     keyless: Option<u64>,
@@ -47,15 +58,22 @@ enum Named<'a> {
 }
 
 impl Naming {
-    fn new(schema: &Schema, by_first_names: bool) -> Self {
+    fn new(schema: &Schema, labels: Labels) -> Self {
         let names_in = |table: &Table| {
-            let renamed = if by_first_names { schema.former_members(table) } else { Vec::new() };
-            let column = |it: &Field| {
-                let first = renamed.iter().find(|(_, present)| *present == it.name);
-                (it.id, first.map_or(&it.name, |(former, _)| former).clone())
+            let renamed = schema.former_members(table);
+            let label = |it: &Field| match labels {
+                Labels::PresentNames => it.name.clone(),
+                Labels::FirstNames => {
+                    let first = renamed.iter().find(|(_, present)| *present == it.name);
+                    first.map_or(&it.name, |(former, _)| former).clone()
+                }
+                Labels::FirstIds => schema.first_id(table.id, it.id).to_string(),
             };
-            let name = if by_first_names { schema.first_name_of(table) } else { &table.name };
-            (table.id, (name.to_owned(), table.columns.iter().map(column).collect()))
+            let name = match labels {
+                Labels::PresentNames => &table.name,
+                Labels::FirstNames | Labels::FirstIds => schema.first_name_of(table),
+            };
+            (table.id, (name.to_owned(), table.columns.iter().map(|it| (it.id, label(it))).collect()))
         };
         Self { names: schema.tables.iter().map(names_in).collect(), keyless: None }
     }
@@ -90,6 +108,10 @@ impl Naming {
                 Some(variant) => fields(&variant.name, &variant.fields, cells),
                 None => Named::Plain(Value::Variant(id, cells)),
             },
+            // A publish may widen an integer to a float.
+            (_, Value::Float(number)) if number as i64 as f64 == number => {
+                Named::Plain(Value::Int(number as i64))
+            }
             (_, value) => Named::Plain(value),
         }
     }
@@ -107,8 +129,9 @@ fn defaults_of(schema: &Schema, table: &Table) -> Vec<(Field, Value)> {
 
 impl Contents {
     pub fn new(schema: &Schema) -> Self {
-        let first = schema.has_former_names().then(|| Naming::new(schema, true));
-        Self { namings: [Naming::new(schema, false)].into_iter().chain(first).collect(), ..Self::default() }
+        let first = schema.has_former_names().then_some(Labels::FirstNames);
+        let labels = [Labels::PresentNames, Labels::FirstIds].into_iter().chain(first);
+        Self { namings: labels.map(|labels| Naming::new(schema, labels)).collect(), ..Self::default() }
     }
 
     pub fn add(&mut self, schema: &Schema, row: &NewRow) {

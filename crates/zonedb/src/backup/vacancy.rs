@@ -7,19 +7,30 @@ use super::{blocking, export};
 use anyhow::{Context, Result, ensure};
 use zonedb_backup::{Location, Restored, Target};
 use zonedb_format::map::Map;
+use zonedb_model::schema::Game;
 use zonedb_model::{Phase, Place, TableId};
 use zonedb_server::access::Access;
 
-/// Those of the tables named in `drops` that only each other's rows name. There are none unless the world is exported.
-pub(crate) async fn vacant_tables(access: &Access, map: &Map, drops: &[String]) -> Result<Vec<TableId>> {
+/// Those of the tables that the next game drops which only each other's rows name. There are none unless the world is
+/// exported. Only the compiler knows which tables go, so `compile` is asked for that game as if all were vacant.
+pub(crate) async fn vacant_tables(
+    access: &Access,
+    map: &Map,
+    compile: impl FnOnce(Vec<TableId>) -> Result<Game>,
+) -> Result<Vec<TableId>> {
+    if zonedb_script::phase_of(&map.game) != Phase::Exported {
+        return Ok(Vec::new());
+    }
     let schema = &map.game.schema;
-    let dropped = Vec::from_iter(drops.iter().filter_map(|name| Some(schema.table_named(name)?.id)));
+    let all = Vec::from_iter(schema.declared_tables().map(|it| it.id));
+    let next = compile(all.clone())?;
+    let dropped = Vec::from_iter(all.into_iter().filter(|id| next.schema.is_dropped(*id)));
     let is_named = |id: &TableId| {
         schema
             .declared_tables()
             .any(|it| schema.owners(it).contains(id) || schema.rooms_for(it.id).contains(id))
     };
-    if !dropped.iter().any(is_named) || zonedb_script::phase_of(&map.game) != Phase::Exported {
+    if !dropped.iter().any(is_named) {
         return Ok(Vec::new());
     }
     let (store, version) = (export::copy_present(access).await?, map.game_version);

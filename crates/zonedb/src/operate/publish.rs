@@ -59,7 +59,7 @@ pub async fn run(args: Args) -> Result<()> {
     let sources = Sources::read(&args.game)?;
     let operator = super::reach(&args.access).await?;
     let mut map = operator.latest_map().await?;
-    let mut consent = Consent { drops: args.drop, spent: args.spent, vacant: Vec::new() };
+    let consent = Consent { drops: args.drop, spent: args.spent, vacant: Vec::new() };
     let waivers = Waivers::Named {
         handlers: args.break_handlers,
         ticks: args.new_ticks,
@@ -67,8 +67,11 @@ pub async fn run(args: Args) -> Result<()> {
     };
     loop {
         let refusal = |why| anyhow!("{why}\nNothing was published, and the cluster runs what it ran before.");
-        consent.vacant = crate::backup::vacancy::vacant_tables(&args.access, &map, &consent.drops).await?;
-        let game = zonedb_script::compile_with(&sources, Some(&map.game), &consent).map_err(refusal)?;
+        let compile = |vacant| {
+            let consent = Consent { vacant, ..consent.clone() };
+            zonedb_script::compile_with(&sources, Some(&map.game), &consent).map_err(refusal)
+        };
+        let game = compile(crate::backup::vacancy::vacant_tables(&args.access, &map, compile).await?)?;
         let phase =
             next_phase(&map, &game, args.for_load, args.pause).map_err(|why| refusal(why.to_string()))?;
         let game = as_stored(with_phase(&game, phase).map_err(refusal)?, &map);

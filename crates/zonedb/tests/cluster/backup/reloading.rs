@@ -123,6 +123,29 @@ async fn rows_without_keys_are_known_after_renames_and_a_move() {
     refuses(&new, gem("jewel", "n")).await;
 }
 
+/// Bug vellum-4. The last two loads have rows that are really new.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_without_keys_are_known_after_a_name_is_used_again_or_a_column_is_widened() {
+    let game = |ore: &str, log: &str| {
+        format!("export const ore = table({{ id: t.key(), {ore} }}), log = table({{ id: t.key(), {log} }});")
+    };
+    let cluster = Cluster::start(bare()).await;
+    let load = async |file, table: &str, row: Json| {
+        give(&cluster, &["load", file], json!({ "table": table, "row": row })).await
+    };
+    stdout(publish(&cluster, &game("size: t.u32()", "rings: t.list(t.u32())"), &[]).await);
+    stdout(load("ore.jsonl", "ore", json!({ "size": 3 })).await);
+    stdout(load("log.jsonl", "log", json!({ "rings": [3] })).await);
+    let widened = "years: t.list(t.float()).was('rings')";
+    stdout(publish(&cluster, &game("amount: t.u32().was('size')", widened), &[]).await);
+    stdout(publish(&cluster, &game("amount: t.u32(), size: t.u32().default(0)", widened), &[]).await);
+    load("ore-again.jsonl", "ore", json!({ "amount": 3 })).await;
+    load("log-again.jsonl", "log", json!({ "years": [3] })).await;
+    assert_eq!([rows(&cluster, "ore").await.len(), rows(&cluster, "log").await.len()], [1, 1]);
+    stdout(load("more-ore.jsonl", "ore", json!({ "amount": 3, "size": 3 })).await);
+    stdout(load("more-logs.jsonl", "log", json!({ "years": [3.5] })).await);
+}
+
 /// What is left of bug cairn-2.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the rock is made again")]

@@ -79,6 +79,30 @@ async fn a_table_that_places_name_is_given_up_once_an_exported_world_has_no_row_
     assert_eq!((rows(&cluster, "hero").await.len(), rows(&cluster, "item").await.len()), (1, 2));
 }
 
+/// Bug vellum-3. The bad version has renamed `item` and added `bank`, and `--drop` also names the table that is renamed back.
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_keep_their_owner_although_a_drop_has_their_tables_former_name() {
+    let head = "import { call, t, table } from 'zonedb'; export const player = table({ id: t.key() });";
+    let bad = format!(
+        "{head} export const bank = table({{ id: t.key() }});
+         export const thing = table({{ id: t.key(), at: t.owner(player, bank) }});
+         export const fill = call(player, {{}}, (ctx) => {{
+           ctx.insert(bank, {{ id: 1 }});
+           ctx.insert(thing, {{ id: 1, at: {{ owner: 1, table: bank }} }});
+         }});"
+    );
+    let good =
+        format!("{head} export const item = table({{ id: t.key(), at: t.owner(player) }}).was('thing');");
+    let mut cluster = Cluster::start(bare()).await;
+    stdout(publish(&cluster, &bad).await);
+    call(&mut cluster, "fill").await;
+    stdout(give(&cluster, &["publish", "index.ts", "--pause"], &bad).await);
+    stdout(cluster.cli(&["export", "out"]).await);
+    let said =
+        stderr_of_failure(give(&cluster, &["publish", "index.ts", "--drop", "bank,thing"], &good).await);
+    assert!(said.contains("owned by a `bank`"), "{said}");
+}
+
 /// The players' lines, by key.
 async fn export(cluster: &Cluster, name: &str, flags: &[&str]) -> BTreeMap<u64, Json> {
     stdout(cluster.cli(&[&["export", name], flags].concat()).await);
