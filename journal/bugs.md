@@ -853,6 +853,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [season-14](bugs/season-14-room-cannot-have-its-partys-key.md) | A room cannot have its party's key, if `ctx.insert` has made the party | fixed |
 | [season-15](bugs/season-15-new-table-cannot-be-given-up.md) | A bad publish's new table can never be given up, if an `.orIn()` or a `t.owner()` has named it | partly fixed |
 | [season-18](bugs/season-18-two-calls-of-one-name-both-vanish.md) | Two files export calls of one name, and the game has neither | fixed |
+| [sluice-1](bugs/sluice-1-redefined-result-misses-its-events.md) | A result that waits for a migration misses its events if the publish redefines its query | partly fixed |
 | [sockets-10](bugs/sockets-10-jwt-expires-twice-in-the-queue.md) | A newcomer whose JWT expires twice in the queue of logins is refused for good | fixed |
 | [sockets-14](bugs/sockets-14-q-row-filter-and-rust-clients-of-0-4.md) | A filter with `q.row()` locks out Rust clients of 0.4, which the changelog does not say | fixed |
 | [sockets-15](bugs/sockets-15-resuming-guest-waits-behind-newcomers.md) | A guest who resumes at a full world waits behind the newcomers' hellos | fixed |

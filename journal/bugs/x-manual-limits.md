@@ -45,7 +45,7 @@ The snapshot's frame walks the listener for the last time, so nothing falls betw
 Released clients take a section without a result for a violation, so a client asks for this with a feature bit, as the three libraries do. An edge of release 0.5 would leave the listener out of its token, so it needs cluster version 4.
 An unmigrated row takes no place in a nearest K, so a listener may get events from a little further away, within its radius.
 
-**What is left.** The changes of the result's rows are still replaced by the snapshot. Its events are missed too if the row that lacks the migration aims the query with `q.row()`, if the stream is reset, or if the client comes back from saved results.
+**What is left.** The changes of the result's rows are still replaced by the snapshot. Its events are missed too if the row that lacks the migration aims the query with `q.row()`, if the stream is reset, or if the client comes back from saved results. A redefined query is [sluice-1](sluice-1-redefined-result-misses-its-events.md).
 The checkers and the simulator do not cover these frames, as they covered no such drop before.
 
 ## Test

@@ -61,8 +61,27 @@ function describeEvent(event: Event): unknown[] {
   return [type, id, why?.replace("_", ""), error?.code, shards, place].filter((part) => part !== undefined);
 }
 
+/** The subscriptions that get events without a result. They are read from the frames, as docs/protocol.md says. */
+const listeners = new WeakMap<AnyCore, Set<number>>();
+
+function noteListeners(core: AnyCore): AnyCore {
+  const ids = new Set<number>();
+  const apply = core.stream.apply.bind(core.stream);
+  core.stream.apply = (frame, schema) => {
+    apply(frame, schema);
+    if (frame.reset) ids.clear();
+    frame.ended.forEach((id) => ids.delete(id));
+    for (const { subscription, fresh } of frame.sections) {
+      if (fresh) ids.delete(subscription);
+      else if (frame.ended.includes(subscription)) ids.add(subscription);
+    }
+  };
+  listeners.set(core, ids);
+  return core;
+}
+
 function player({ session, resend, gateways, attempts_at_once }: Scene) {
-  const start = () =>
+  const create = () =>
     new Core({
       ...DEFAULTS,
       gateways: ADDRESSES.slice(0, gateways),
@@ -73,6 +92,7 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
       session,
       resend,
     });
+  const start = () => noteListeners(create());
   let core = start();
   let now = 0;
   let saved: Saved;
@@ -116,7 +136,13 @@ function player({ session, resend, gateways, attempts_at_once }: Scene) {
 function rowsOf(core: AnyCore): Map<string, unknown> {
   const rows = new Map();
   for (const { id } of core.stream.token?.subscriptions ?? []) {
-    for (const [table, byKey] of Object.entries(core.stream.result(id) ?? {})) {
+    const result = core.stream.result(id);
+    assert.equal(
+      result === undefined,
+      listeners.get(core)!.has(id),
+      `only a listener lacks its result: ${id}`,
+    );
+    for (const [table, byKey] of Object.entries(result ?? {})) {
       for (const [key, row] of byKey) rows.set(`${id} ${table} ${key}`, row);
     }
   }

@@ -50,6 +50,8 @@ pub struct Context {
     pub schema: Arc<Schema>,
     pub effects: Effects,
     pub metrics: Metrics,
+    /// The streams that were cut for lateness since the effects were last carried out.
+    pub cut_streams: Vec<zonedb_protocol::ConnectionId>,
     pub marks: crate::marks::Marks,
     pub feed_openings: u64,
     pub litter: Litter,
@@ -82,6 +84,7 @@ impl Context {
             effects: Effects::default(),
             marks: Default::default(),
             metrics: Metrics::default(),
+            cut_streams: Vec::new(),
             feed_openings: 0,
             litter: Litter::new(),
             section_buffers: SectionBuffers::default(),

@@ -915,6 +915,12 @@ impl Gateway {
             }
         }
         self.cx.frames.clear();
+        self.cx.cut_streams.clear();
+    }
+
+    /// The streams that it has reset or shed for lateness since [`Self::carry_out`].
+    pub fn cut_streams(&self) -> &[ConnectionId] {
+        &self.cx.cut_streams
     }
 
     pub fn map(&self) -> Option<&Map> {

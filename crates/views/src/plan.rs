@@ -63,6 +63,20 @@ impl Plan {
         self.selections.iter().flat_map(Selection::anchors).copied()
     }
 
+    /// Its filters on events, encoded. Two plans with the same judge an event by the same values.
+    pub fn event_filters(&self, schema: &Schema) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for selection in self.selections.iter().map(definition::normalized) {
+            for (table, rule) in selection.tables.iter().zip(&selection.rules) {
+                let is_filtered = !rule.filters.is_empty() || rule.conditions.is_some();
+                if is_filtered && schema.table(*table).is_none_or(schema::Table::is_event) {
+                    codec::append(&(table, &rule.filters, &rule.conditions), &mut bytes);
+                }
+            }
+        }
+        bytes
+    }
+
     /// The memory that grows with its arguments. It has its filters' values as they are, and in its meaning.
     pub fn held_bytes(&self) -> usize {
         2 * self.meaning.bytes.len()

@@ -37,7 +37,6 @@ pub struct Fitness {
     unheard_at: Moment,
     map_version: u64,
     pub game_version: u64,
-    pub late_streams: u64,
     listed_since: FastMap<GatewayId, Moment>,
 }
 
@@ -50,7 +49,6 @@ impl Fitness {
             unheard_at: now,
             map_version: 0,
             game_version: 0,
-            late_streams: 0,
             listed_since: FastMap::default(),
         }
     }
@@ -58,7 +56,6 @@ impl Fitness {
     /// Call it before the gateway's effects are carried out.
     pub fn observe(&mut self, now: Moment, core: &Gateway) {
         let has_hooks = core.map().is_some_and(|map| map.game.schema.presence.is_some());
-        self.late_streams = core.metrics().late_streams;
         if !core.is_ready() {
             self.unsettled_at = now;
         }

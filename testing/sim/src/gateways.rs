@@ -92,7 +92,8 @@ impl Sim {
 
     /// How late a stream must be to be cut, unless the run has been too calm for any cut.
     pub fn late_after(&self) -> Option<Duration> {
-        self.scenario.short_late_after.or(self.overloaded_until.map(|_| zonedb_protocol::STREAM_LATE_AFTER))
+        let had_overload = self.overloaded_until.is_some() || self.has_cut_on_narrow_link;
+        self.scenario.short_late_after.or(had_overload.then_some(zonedb_protocol::STREAM_LATE_AFTER))
     }
 
     /// Notes that a server is too slow for its work. A slow node makes no stream late.
@@ -263,21 +264,21 @@ impl turn::Driver for Driver<'_> {
         let (host, thread, now, mut to_nodes) = (self.host, self.thread, self.sim.now, Vec::new());
         let newest_game = self.sim.newest_game;
         let GatewayThread { core, links, fitness, work_charged, .. } = self.gateway();
-        let earlier_cuts = fitness.late_streams;
+        let cuts = core.cut_streams().to_vec();
         fitness.observe(now, core);
         core.carry_out(links, |to, message| to_nodes.push((to, message)));
         let work = core.metrics().work_nanos / 1000;
         let uncharged = work - std::mem::replace(work_charged, work);
-        let has_cut = fitness.late_streams > earlier_cuts;
         self.sim.newest_game = fitness.game_version.max(newest_game);
         self.sim.spend(host, 1 + uncharged);
         let (clock, limits) = (self.sim.clock(host), self.sim.scenario.edges.limits);
-        if has_cut && self.gateway().link_waits.are_an_overload(clock, limits) {
-            zonedb_model::rare!("sim: a narrow link makes a stream late");
-            self.sim.note_overload(host, self.sim.now);
-        }
-        if has_cut && self.sim.is_too_calm_for_cuts() {
-            self.sim.fail(format!("{host:?} cut a stream for overload in a calm time (S6, L4)"));
+        for id in cuts {
+            if self.gateway().link_waits.is_on_overloaded_link(id, clock, limits) {
+                zonedb_model::rare!("sim: a narrow link makes a stream late");
+                self.sim.has_cut_on_narrow_link = true;
+            } else if self.sim.is_too_calm_for_cuts() {
+                self.sim.fail(format!("{host:?} cut a stream for overload in a calm time (S6, L4)"));
+            }
         }
         for (to, mut message) in to_nodes {
             if let Message::GatewayReport(report) = &mut message {

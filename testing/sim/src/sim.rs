@@ -103,6 +103,8 @@ pub struct Sim {
     pub newest_game: u64,
     /// The end of the latest fault that has made a gateway or an edge too slow for its work.
     pub overloaded_until: Option<Moment>,
+    /// A stream has been cut while its own link was overloaded. That excuses no other cut.
+    pub has_cut_on_narrow_link: bool,
     pub faults: u64,
     pub events: u64,
     pub healing_took: Duration,
@@ -207,6 +209,7 @@ impl Sim {
             blackout: Blackout::default(),
             newest_game: 1,
             overloaded_until: None,
+            has_cut_on_narrow_link: false,
             faults: 0,
             events: 0,
             healing_took: Duration::ZERO,

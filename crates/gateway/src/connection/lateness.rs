@@ -102,6 +102,7 @@ impl Connection {
         if self.has_costly_backlog(cx, &services.feeds) {
             rare!("gateway: a late stream is reset");
             cx.metrics.late_streams += 1;
+            cx.cut_streams.push(self.id);
             self.stream.reset(Reset::Expired);
             (self.lateness.excused, self.lateness.phase) = (Duration::MAX, Phase::Reset);
             self.state.want_turn();
@@ -112,6 +113,7 @@ impl Connection {
             // A heavy identity gets only spare time. Its leaving would help nobody, and would keep others out.
             rare!("gateway: a late client is shed");
             cx.metrics.late_streams += 1;
+            cx.cut_streams.push(self.id);
             return Err(Farewell::HandOver(Err(zonedb_edge::Dismissal::Overloaded)));
         }
         Ok(())

@@ -180,7 +180,7 @@ impl Connection {
             if let Some(plan) = plan {
                 let (id, made_at) =
                     (subscription.id, self.stream.starting.made_at.get(&subscription.id).copied());
-                self.stream.redefine(subscription, plan);
+                self.stream.redefine(subscription, plan, (&cx.map().game.schema, &cx.map().world.grid));
                 self.stream.starting.made_at.extend(made_at.map(|made| (id, made)));
             } else {
                 // The next frame ends a result that has failed, without listing it. The others go on.
@@ -204,7 +204,7 @@ impl Connection {
         }));
         for (subscription, plan, made_at) in renewed {
             let id = subscription.id;
-            self.stream.redefine(subscription, plan);
+            self.stream.redefine(subscription, plan, (&cx.map().game.schema, &cx.map().world.grid));
             self.stream.starting.made_at.insert(id, made_at);
             self.state.want_turn();
         }

@@ -334,6 +334,101 @@ fn a_result_that_waits_for_a_migration_misses_no_event_and_shows_no_row() {
     assert!(world.dropped().is_empty());
 }
 
+const SQUARE: &str = "q.from(letter, cry).within(50).of(letter, q.caller).nearest(5)";
+
+impl World {
+    /// The player has results for `own` and `square`. A publish then redefines the square, and one row in it fails to migrate.
+    fn with_redefined_square(square: &str) -> Self {
+        let mut world =
+            World::with_letters(&[(HERE, 400, "mine"), (HERE, 401, "failed"), (HERE, 402, "third")]);
+        ["own", "square"].into_iter().for_each(|query| world.subscribe(query, []));
+        world.pass(1);
+        (world.rig.features, world.rig.cluster_version) = (WITH_EVENTS, ClusterVersion::FOURTH);
+        world.resume(world.token(), Frontier::default());
+        world.pass(1);
+        world.told.clear();
+        world.publish_migration(&retyped().replace(SQUARE, square));
+        [1, 3].into_iter().for_each(|key| world.migrate(key, &[]));
+        world
+    }
+}
+
+/// Bug sluice-1.
+#[test]
+fn a_redefined_result_that_waits_for_a_migration_gets_the_events_of_its_new_query() {
+    for (square, reach) in [
+        (SQUARE.to_owned(), 50),
+        (SQUARE.replace(".nearest(5)", ""), 50),
+        (SQUARE.replace("50", "60"), 60),
+        (SQUARE.replace("50", "20"), 20),
+        (SQUARE.replace("nearest(5)", "nearest(2)"), 2),
+    ] {
+        let mut world = World::with_redefined_square(&square);
+        for (words, seconds) in [("before the drop", 5), ("after it", 1)] {
+            cry(&mut world, 400 + reach - 1, words);
+            cry(&mut world, 400 + reach + 1, "too far");
+            world.pass(seconds);
+        }
+        assert_eq!(world.dropped(), [2]);
+        world.expect(&[HERE], &["before the drop", "after it"]);
+
+        cry(&mut world, 400, "while away");
+        world.resume(world.token(), Frontier::default());
+        world.expect(&[HERE], &["while away"]);
+        world.migrate(2, &[]);
+        world.pass(1);
+        assert!(world.heard().contains(&"failed".to_owned()) && world.frames().all(|it| it.reset.is_none()));
+    }
+}
+
+#[test]
+fn events_without_a_result_outlast_further_redefinitions() {
+    let mut world = World::with_redefined_square(SQUARE);
+    let mut game = compile(&format!("{}{MIGRATION}", retyped()), Some(&compile(FIRST, None)));
+    for (radius, seconds) in [("40", 1), ("30", 5)] {
+        cry(&mut world, 400, "before");
+        world.pass(seconds);
+        game = compile(
+            &format!("{}{MIGRATION}", retyped().replace(SQUARE, &SQUARE.replace("50", radius))),
+            Some(&game),
+        );
+        world.schema = game.schema.clone();
+        world.rig.publish(world.schema.clone());
+        cry(&mut world, 400, radius);
+    }
+    world.pass(5);
+    world.expect(&[HERE], &["before", "40", "before", "30"]);
+}
+
+/// This shows an exception that S6 states: the stream has no position in the next zone from which to send its events.
+#[test]
+#[should_panic(expected = "a redefined query has missed an event")]
+fn a_result_that_is_redefined_to_read_another_zone_misses_no_event() {
+    let mut world = World::with_redefined_square(&SQUARE.replace("50", "150"));
+    cry(&mut world, 400, "meanwhile");
+    world.pass(5);
+    assert_eq!(world.dropped(), [2]);
+    assert!(world.heard().contains(&"meanwhile".to_owned()), "a redefined query has missed an event");
+}
+
+/// And this one shows another: a token has no plan from which to make a successor.
+#[test]
+#[should_panic(expected = "a redefined query has missed an event")]
+fn a_redefined_result_misses_no_event_although_its_client_resumes_before_the_drop() {
+    let mut world = World::with_letters(&[(HERE, 400, "mine"), (HERE, 401, "failed")]);
+    ["own", "square"].into_iter().for_each(|query| world.subscribe(query, []));
+    world.pass(1);
+    let token = world.token();
+    (world.rig.features, world.rig.cluster_version) = (WITH_EVENTS, ClusterVersion::FOURTH);
+    world.publish_migration(&retyped());
+    world.migrate(1, &[]);
+    world.resume(token, Frontier::default());
+    cry(&mut world, 400, "meanwhile");
+    world.pass(5);
+    assert_eq!(world.dropped(), [2]);
+    assert!(world.heard().contains(&"meanwhile".to_owned()), "a redefined query has missed an event");
+}
+
 #[test]
 fn only_a_client_that_asks_gets_events_without_a_result() {
     for resumes_without in [false, true] {

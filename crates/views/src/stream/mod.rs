@@ -80,7 +80,8 @@ use starting::Turn;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use zonedb_model::{FastSet, Frontier, Key, Position, RowId, SessionId, ShardId, prefetch};
+use zonedb_model::schema::Schema;
+use zonedb_model::{FastSet, Frontier, Grid, Key, Position, RowId, SessionId, ShardId, prefetch};
 use zonedb_protocol::{Reset, Subscription, SubscriptionId};
 
 #[derive(Default)]
@@ -120,6 +121,8 @@ pub struct Stream {
     pub takes_partial_resets: bool,
     /// It goes on taking a subscription's events while that has no result. See [`listening`].
     pub takes_events_without_rows: bool,
+    /// Those of the redefined queries in `cut`.
+    successors: Vec<listening::Successor>,
     last_seal: token::LastSeal,
     /// It began with a token, which has not yet been held against the mirrors.
     is_unverified: bool,
@@ -293,7 +296,8 @@ impl Stream {
     }
 
     /// Starts a subscription again under a new game. If the client has a result for it, the next frame replaces that.
-    pub fn redefine(&mut self, subscription: Subscription, plan: Plan) {
+    pub fn redefine(&mut self, subscription: Subscription, plan: Plan, game: (&Schema, &Grid)) {
+        let successor = listening::Successor::new(self, &subscription, &plan, game);
         match self.live.has(subscription.id) {
             true if self.takes_partial_resets => {
                 self.cut.push(subscription.id);
@@ -306,7 +310,10 @@ impl Stream {
         self.discard_work();
         self.remove(subscription.id);
         match self.cut.contains(&subscription.id) {
-            true => self.start(subscription, plan),
+            true => {
+                self.successors.extend(successor);
+                self.start(subscription, plan)
+            }
             false => self.subscribe(subscription, plan),
         }
     }
@@ -365,6 +372,7 @@ impl Stream {
         let removed = starting.or(live).or_else(|| take(&mut self.behind_reset))?;
         self.awaited = None;
         self.starting.made_at.remove(&id);
+        self.successors.retain(|it| it.query.subscription.id != id);
         self.spans_migration.take_if(|other| *other == id);
         match self.underway.as_mut().and_then(|underway| underway.draft.as_mut()) {
             Some(draft) if draft.resolution.is_some() => draft.remove(id),
@@ -426,6 +434,7 @@ impl Stream {
             self.floors.raise(shard, position);
         }
         self.anchors.clear();
+        self.successors.clear();
         (self.lulled, self.spans_migration) = (Frontier::default(), None);
         self.cut.append(&mut self.dropped);
         self.starting.release_snapshots(|_| true);

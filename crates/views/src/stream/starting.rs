@@ -203,7 +203,12 @@ impl Stream {
 
     /// The next frame drops those results, and their snapshots follow like those of new subscriptions.
     pub fn drop_obstacles(&mut self) {
-        self.obstacles().into_iter().for_each(|id| self.drop_result(id));
+        for id in self.obstacles() {
+            self.drop_result(id);
+            if self.starting.has_met_migration {
+                listening::succeed(self, id);
+            }
+        }
     }
 
     /// Only a frame in which no zone moves can leave a stopped zone, and that cannot have a redefined query's snapshot.
@@ -236,6 +241,7 @@ impl Stream {
     pub(super) fn take_ended(&mut self, sections: &mut Vec<Section>) -> Vec<SubscriptionId> {
         let (mut ended, dropped) = (std::mem::take(&mut self.ended), std::mem::take(&mut self.dropped));
         ended.extend(dropped.into_iter().filter(|id| self.starting().any(|it| it.id == *id)));
+        self.successors.clear();
         listening::announce(&self.live, &ended, sections);
         ended
     }

@@ -17,7 +17,7 @@ use super::nearest::Nearest;
 use super::request::Stop;
 use super::site::site_of;
 use super::token::SEAL_LASTS;
-use super::{Request, Stream, Wait};
+use super::{Query, Request, Stream, Wait};
 use crate::Mirrors;
 use crate::mirror::Mirror;
 use crate::work::Step;
@@ -29,6 +29,20 @@ pub struct ReachSearch {
     subscription: SubscriptionId,
     selection: usize,
     search: Nearest,
+}
+
+fn reach_searches(query: &Query, grid: &Grid) -> impl Iterator<Item = ReachSearch> {
+    let selections = query.aimed().enumerate();
+    selections.filter(|(_, (it, _))| it.nearest().is_some()).map(|(selection, (it, binding))| {
+        let search = Nearest::new(it, binding.target.region(), grid);
+        ReachSearch { subscription: query.subscription.id, selection, search }
+    })
+}
+
+/// Has the next frame complete the bindings of a query that joins at the frontier, as it would those of a true token.
+pub(super) fn search_reaches_of(stream: &mut Stream, query: &Query, grid: &Grid) {
+    stream.is_unverified = true;
+    stream.reach_searches.get_or_insert_default().extend(reach_searches(query, grid));
 }
 
 /// A question to a shard's writer about where its log ends.
@@ -145,13 +159,7 @@ impl Stream {
             {
                 return Err(Wait::FalseToken.into());
             }
-            let searches = self.live.iter().flat_map(|query| {
-                let selections = query.aimed().enumerate();
-                selections.filter(|(_, (it, _))| it.nearest().is_some()).map(|(selection, (it, binding))| {
-                    let search = Nearest::new(it, binding.target.region(), grid);
-                    ReachSearch { subscription: query.subscription.id, selection, search }
-                })
-            });
+            let searches = self.live.iter().flat_map(|query| reach_searches(query, grid));
             self.reach_searches = Some(searches.collect());
             // A view may have moved out of what was mirrored for it.
             self.readable_cut(start, mirrors)?;
