@@ -21,7 +21,7 @@ The first seed also printed C2 and C3, because the run ended at the cut, ahead o
 A check of lateness excuses the time by which a stream's oldest change has aged beyond the time since the last check. That change has waited for zones, and not for the gateway.
 
 The simulator counts a cut as an overload's if the run has tiny windows, and at that moment some client on the cut stream's own link has waited for it for four seconds more than it has not.
-At first such a wait excused every cut on every gateway for 15 s, which an independent tester of gateways (a model) found to be wider than S6. The gateway now says which streams it has cut, and each is judged by itself. The four seeds pass with this rule too. A run with real windows is judged as before, and the checker still judges each reset.
+At first such a wait excused every cut on every gateway for 15 s, which an independent tester of gateways (a model) found to be wider than S6. The gateway now says which streams it has cut, and each is judged by itself. The four seeds still pass, but their schedules have moved and none cuts a stream any more, so only the unit test exercises this rule. A run with real windows is judged as before, and the checker still judges each reset.
 Within such a run, a link that stays shut by mistake would now be found only if it outlasts the cut. We first took all four seeds for the simulator's fault, and this rule showed the one that was not.
 
 ## Test
