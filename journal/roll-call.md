@@ -56,6 +56,7 @@ The first design had a node promise, in memory, to take its clock only from the 
 | Only the caller tells of the timeline | A node answers, is emptied, and starts without learning of it |
 | The silent nodes need only be no majority | With four replicas, one of the two that answered goes back, and starts on the word of the silent two |
 | A majority of the map's replicas is enough | In a move, the old voters commit without it. Beside a demoted voter, one disk that goes back is enough |
+| The present rule, without the memberships that the answers name | Beside a demoted voter, it fails in the same way. In a move, the map's stages suffice until a newcomer is emptied, and the clock then starts below the move's end |
 | A doubted replica counts | The clock starts below a commit that only the lost disk and the silent node had |
 | One round after the drawing, with answers dropped by the crash vector | **Built first.** A answers, is emptied and starts. B goes back, forgets that start, and answers. The caller counts A's first answer |
 | Two rounds by the same processes, whatever they say | **Built next.** A voter and a learner answer twice. The voter is emptied and starts, the move ends, and the learner's next answer makes the two look like a majority |

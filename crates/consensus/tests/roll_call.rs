@@ -63,8 +63,10 @@ enum Flaw {
     AnyProcess,
     /// They may name different memberships.
     AnyMembers,
-    /// A majority of the map's replicas is enough.
+    /// The real rule decides, but the answers name no membership, so it has only the map.
     GoesByTheMap,
+    /// A majority of the replicas that the map wants is enough.
+    GoesByTheWanted,
     CountsDoubted,
     /// It is enough that the silent nodes are no majority.
     HalfIsEnough,
@@ -203,7 +205,11 @@ impl Shard {
             group: GroupId(0),
             stamp: Stamp(log as u64),
             is_doubted: is_doubted && !self.has(Flaw::CountsDoubted),
-            settled: self.memberships[log].clone(),
+            settled: if self.has(Flaw::GoesByTheMap) {
+                Members::default()
+            } else {
+                self.memberships[log].clone()
+            },
             proposed: Vec::new(),
         })
     }
@@ -247,7 +253,7 @@ impl Shard {
                 Some(Flaw::HalfIsEnough) => 2 * silent <= placement.nodes().count(),
                 Some(Flaw::IgnoresNewcomers) => by_committed_voters(),
                 Some(Flaw::IgnoresStagesOfMoves) => by_committed_voters() && are_most_wanted(&has_answered),
-                Some(Flaw::GoesByTheMap) => are_most_wanted(&is_undoubted),
+                Some(Flaw::GoesByTheWanted) => are_most_wanted(&is_undoubted),
                 Some(Flaw::CountsWantedAsVoters) => by_committed_voters() && are_most_wanted(&is_undoubted),
                 _ => outvotes_the_silent(&placement, has_answered, entry_of),
             }
@@ -486,8 +492,9 @@ fn it_finds_a_node_that_forgets_the_timeline() {
 
 #[test]
 fn it_finds_answers_that_could_not_commit() {
-    finds(Flaw::GoesByTheMap, MOVE, ONE_CLOCK);
     finds(Flaw::GoesByTheMap, DEMOTION, ONE_CLOCK);
+    finds(Flaw::GoesByTheWanted, MOVE, ONE_CLOCK);
+    finds(Flaw::GoesByTheWanted, DEMOTION, ONE_CLOCK);
     finds(Flaw::CountsDoubted, WIPE, ABOVE_ALL);
     finds(Flaw::HalfIsEnough, FOUR, ONE_CLOCK);
 }
@@ -498,12 +505,14 @@ fn it_finds_a_wait_for_an_empty_newcomer() {
     finds(Flaw::CountsWantedAsVoters, MOVE, HEALS);
 }
 
+fn end_of(shard: &Shard, steps: &[Step]) -> Option<State> {
+    steps.iter().try_fold(shard.init_states().remove(0), |state, step| shard.next_state(&state, *step))
+}
+
 /// Whether the new clock starts at the end of these steps, and the old one can commit all the same.
 fn has_two_clocks(bounds: Bounds, steps: &[Step]) -> Option<bool> {
     let shard = Shard::new(bounds);
-    let end =
-        steps.iter().try_fold(shard.init_states().remove(0), |state, step| shard.next_state(&state, *step));
-    end.map(|state| shard.can_commit_by_old_clock(&state))
+    end_of(&shard, steps).map(|state| shard.can_commit_by_old_clock(&state))
 }
 
 /// Node 3 replaces node 0, which knows nothing of that. The only other that answers for the old voters has gone back.
@@ -523,6 +532,20 @@ fn it_finds_a_move_that_an_old_disk_hides() {
         for flaw in [None, Some(flaw)] {
             assert_eq!(has_two_clocks(Bounds { plan, flaw, ..ROLLBACK }, &steps), flaw.map(|_| true));
         }
+    }
+}
+
+/// The map's stages alone cover a move in which no disk is lost. Here only silent node 1 and emptied node 3 had its end.
+#[test]
+fn it_finds_a_move_whose_end_the_map_alone_misses() {
+    use Step::*;
+    let mut steps = Vec::from([0b1011, 0b1011, 0b1010].map(|set| Commit { writer: 1, set }));
+    steps.push(Wipe(3));
+    steps.extend([0, 2, 3].into_iter().flat_map(|who| [HearCaller(who), Sync(who), Answer(who)]));
+    steps.extend([BeginSecondRound, Answer(0), Answer(2), Answer(3), StartClock]);
+    for flaw in [None, Some(Flaw::GoesByTheMap)] {
+        let end = end_of(&Shard::new(Bounds { wipes: 1, flaw, ..MOVE }), &steps);
+        assert_eq!(end.and_then(|it| it.start).map(|it| it.misses_a_commit), flaw.map(|_| true));
     }
 }
 
