@@ -75,7 +75,7 @@ A true adoption beside a B that never stood leaves the same input, so the manual
 
 ## A stopping voter releases a stalled one
 
-**This rule was built, and then undone.** [Its patch](healing-release.patch) applies to the commit that adds this paragraph. An independent tester of healing (a model) found sequences of orderly stops beside a dead machine that had healed without it, and now waited for an operator:
+**This rule was built, and [then undone](bugs/ashlar-1-release-of-a-demoted-voter-stops-zones.md).** [Its patch](healing-release.patch) applies to the commit that adds this paragraph. An independent tester of healing (a model) found sequences of orderly stops beside a dead machine that had healed without it, and now waited for an operator:
 
 - A node that had started under 5 s ago released a machine that had long been dead, since it goes by its own watching. Stopping both running nodes and starting them then left every zone waiting, in five runs of five.
 - C fell silent, A was stopped and started, and B was restarted before A was ready. That waited in seven runs of seven.

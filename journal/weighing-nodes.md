@@ -96,3 +96,8 @@ Counting any lag in those 20 s as well failed the test that a node writes again 
 
 In the planner's model, five hosts of 30 are slow for 6 s of every 16 to 20. The old rules then made 1,081 moves in 160 s, and nodes were overloaded for 22 s. The new ones make at most 20, with no overload.
 In the next run on separate machines, none of the 75 nodes whose records we have was that slow for five seconds. Its hosts were better, though: only two of those had a weight under 1, against 27 of 90.
+
+## Not done
+
+A writer that is taken off a slow node gets no rest, since only `spread_writers` sets `moved_at`. With another schedule of the rig's dice, the same writer was moved again 6 s later, which fails the case of 1,500 ms in `a_node_with_a_slow_link_loses_its_writers_once_and_for_as_long_as_that_lasts`.
+The test is deterministic, and passes with the present schedule. The fix to try is to rest those writers too.
