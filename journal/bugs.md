@@ -625,6 +625,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [vault-5](bugs/vault-5-retyped-struct-stops-the-loader.md) | A retyped struct stopped the guide's loader for good | fixed |
 | [ember-1](bugs/ember-1-short-stall-ends-a-stop.md) | A short stall of the third node ended an orderly stop before its demotions | fixed |
 | [ember-2](bugs/ember-2-stop-demotes-a-node-that-only-stalls.md) | An orderly stop demoted a node that only stalled, and the world then stood | partly fixed |
+| [ashlar-1, ashlar-2, ashlar-3](bugs/ashlar-1-release-of-a-demoted-voter-stops-zones.md) | The release of a demoted voter left zones waiting for an operator | fixed |
 | [sieve-1](bugs/sieve-1-short-stop-stalls-a-tick-of-many-rows.md) | A short stop stalls a costly tick of many rows for minutes | fixed |
 | [sieve-2](bugs/sieve-2-moving-row-behind-a-failing-one.md) | A row that moves in each period, behind a row that always fails, never has its tick again | fixed |
 
@@ -1227,6 +1228,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [x-gateway-keeps-a-corrected-time](bugs/x-gateway-keeps-a-corrected-time.md) | After all clocks were set back, a gateway turned players away | fixed |
 | [x-checker-forgets-a-shared-read](bugs/x-checker-forgets-a-shared-read.md) | The checker blamed a refusal that the shared shard had caused | fixed |
 | [x-overlapping-rollbacks](bugs/x-overlapping-rollbacks.md) | The simulator's operator forgot a rollback that was noticed during another | fixed |
+| [x-disaster-outlasts-its-proof](bugs/x-disaster-outlasts-its-proof.md) | The simulator's operator went on suspecting a disk that had caught up | fixed |
 | [x-socket-seems-full](bugs/x-socket-seems-full.md) | The simulator can report a needless reset of a client that was late | fixed |
 | [x-member-listed-twice](bugs/x-member-listed-twice.md) | A client that was listed twice in one group got its changes twice | fixed |
 | [x-empty-frame-for-a-hidden-step](bugs/x-empty-frame-for-a-hidden-step.md) | A view got an empty frame for each step of a row whose column it read | fixed |

@@ -27,6 +27,23 @@ pub struct Disaster {
     until: Moment,
     /// The nodes whose disks may have gone back unnoticed, until each has caught up with the disks that were put back.
     stealthy: Vec<usize>,
+    proofs: Proofs,
+}
+
+/// The replicas that have been sound since the disks were put back. A restart makes one unproven again, but not out of date.
+#[derive(Default)]
+struct Proofs(BTreeSet<(usize, GroupId)>);
+
+impl Proofs {
+    fn note(&mut self, node: usize, sound: impl IntoIterator<Item = GroupId>) {
+        self.0.extend(sound.into_iter().map(|group| (node, group)));
+    }
+
+    /// Whether the node's disk may still be out of date, if these of its replicas are neither sound nor doubted. The operator
+    /// goes by earlier proofs only as a last resort, so that a wait which can end by itself has to.
+    fn leave_a_doubt(&self, node: usize, unproven: &[GroupId], is_last_resort: bool) -> bool {
+        unproven.iter().any(|group| !(is_last_resort && self.0.contains(&(node, *group))))
+    }
 }
 
 impl Sim {
@@ -84,7 +101,7 @@ impl Sim {
             trace!(self, "Node({index}) suffers {harm:?}, in place: {is_in_place}");
         }
         let stealthy = if is_stealthy { self.scenario.nodes_on(machines[1]) } else { Vec::new() };
-        self.disaster = Some(Disaster { nodes, kept, until, stealthy });
+        self.disaster = Some(Disaster { nodes, kept, until, stealthy, proofs: Proofs::default() });
         true
     }
 
@@ -164,10 +181,14 @@ impl Sim {
 
     /// At every round. The operator runs `zonedb stop-waiting` where a node's report advises it, if its condition is met.
     pub fn write_off_lost_disks(&mut self) {
+        let is_last_resort = crate::rollbacks::is_time_for_a_last_resort(self);
         if let Some(disaster) = self.disaster.as_mut().filter(|it| it.kept.is_empty()) {
-            let is_unproven = |log: LogView| !log.is_sound && !log.is_doubted;
-            disaster.stealthy.retain(|node| {
-                self.nodes[*node].core.as_ref().is_none_or(|core| core.logs().any(is_unproven))
+            disaster.stealthy.retain(|&node| {
+                let Some(core) = &self.nodes[node].core else { return true };
+                disaster.proofs.note(node, core.logs().filter(|log| log.is_sound).map(|log| log.group));
+                let unproven = core.logs().filter(|log| !log.is_sound && !log.is_doubted);
+                let unproven = Vec::from_iter(unproven.map(|log| log.group));
+                disaster.proofs.leave_a_doubt(node, &unproven, is_last_resort)
             });
         }
         if self.scenario.is_unattended {
@@ -212,5 +233,22 @@ impl Sim {
                 self.nodes[index].disk.adopt(contents, &address);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug x-disaster-outlasts-its-proof.
+    #[test]
+    fn a_disk_is_current_once_each_of_its_replicas_has_been_sound() {
+        let (mut proofs, [early, late]) = (Proofs::default(), [GroupId(3), GroupId(0)]);
+        proofs.note(3, [early]);
+        proofs.note(2, [late]);
+        assert!(proofs.leave_a_doubt(3, &[early, late], true), "one of its replicas has never caught up");
+        proofs.note(3, [late]);
+        assert!(proofs.leave_a_doubt(3, &[early], false), "the wait may still end by itself");
+        assert!(!proofs.leave_a_doubt(3, &[early], true));
     }
 }

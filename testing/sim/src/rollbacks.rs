@@ -77,8 +77,11 @@ pub fn resume_noticed(sim: &mut Sim) {
 
 /// Whether the operator puts this node's doubt down to a rollback that was noticed while another machine was harmed.
 pub fn is_blamed_at_last(sim: &Sim, node: usize) -> bool {
+    is_time_for_a_last_resort(sim) && sim.unnoticed_rollbacks.iter().any(|it| it.node == node && it.overlaps)
+}
+
+pub fn is_time_for_a_last_resort(sim: &Sim) -> bool {
     sim.calm_since().is_some_and(|since| sim.now - since >= LAST_RESORT_AFTER)
-        && sim.unnoticed_rollbacks.iter().any(|it| it.node == node && it.overlaps)
 }
 
 #[cfg(test)]
