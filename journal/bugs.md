@@ -696,6 +696,10 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | [backup-240](bugs/backup-240-one-shard-makes-a-gap.md) | One shard without a writer makes a gap in the backup of the whole world | fixed |
 | [backup-601](bugs/backup-601-a-load-that-meets-an-existing-row-advises-a-futile-retry.md) | A load that meets an existing row advises a retry that cannot succeed | fixed |
 | [calls-430](bugs/calls-430-resent-call-can-be-unknown.md) | A call that has run is answered `unknown` if its zone is stopped when its client sends it again, or its exchange takes over 30 s | partly fixed |
+| [tenon-1](bugs/tenon-1-new-call-to-a-stopped-zone-is-never-refused.md) | With `onAdmit`, a new call to a stopped zone is never refused, and runs when the zone is back | fixed |
+| [tenon-2](bugs/tenon-2-call-made-in-a-stop-is-unknown.md) | A call that is made during a stop and sent again is *unknown* after 11.5 s | fixed |
+| [tenon-3](bugs/tenon-3-flag-does-not-see-the-config-file.md) | A flag that needs another does not find it in the config file | partly fixed |
+| [tenon-4](bugs/tenon-4-inquiries-take-the-whole-allowance.md) | Calls that are sent again to a stopped zone can take a client's whole allowance of unanswered calls | fixed |
 | [edges-190](bugs/edges-190-new-signing-secret-resets-streams.md) | Streams are reset when they move between gateways that were started with different signing secrets first | fixed |
 | [promises-470](bugs/promises-470-w15-durability-needs-replicas.md) | C3 was promised whatever the number of replicas, and beside a replaced node (W15) | in the fault model |
 | [promises-506](bugs/promises-506-order-among-different-payers.md) | A throttled function's timers and messages no longer keep their order among different payers | open |

@@ -29,30 +29,31 @@ A client may send new calls ahead of the `Welcome`, and dates them by its last c
 ## The fix by births
 
 A gateway now treats a call as one that may have run if it was born before its connection, comes ahead of all newer calls, and its session has had another connection (`crates/gateway/src/router/resends.rs`). It is tried like any other.
-Where that would end in a refusal, an inquiry looks for its first answer for ten seconds, as after an edge's failover. A gateway that cannot welcome the client leaves such a call unanswered, so that it is sent yet again.
+Where that would end in a refusal, an inquiry may look for its first answer.
 
-A mark in the protocol would be exact, but would do nothing for the clients of release 0.5. Births leave one doubt, which is a new call that is sent ahead of the `Welcome`. So a refusal for a stopped zone is withheld only in these cases:
+A mark in the protocol would be exact, but would do nothing for the clients of release 0.5. Nor would it lift C8, which holds for each attempt at a call that was made during a stop. So:
 
-| The gateway knows | Why C8 does not apply |
+| Refusal | The inquiry |
 |---|---|
-| That the zone answered later than a second before the birth | The zone had not been stopped for two seconds |
-| That the call was two seconds old when it came, and not that the zone had been stopped before the birth | A first attempt could no longer be refused in time |
+| For a stopped zone | Takes up to ten seconds, and is made only if the call's attempts have found no writer of a shard, and both that shard and the row itself have been answered for since a second before the birth |
+| For load, by a node or by the gateway | Ends in that refusal if it has found nothing 1.5 s after the connection began, since the zone may be stopped too |
+| For want of a `Welcome` | Is not made, since no attempt has shown where the row is |
 
-The same goes for the gateway's own refusals for load. A node's always gives way to the inquiry.
+The first rule was wider, and broke C8. It took a key's home for its row's shard ([tenon-1](tenon-1-new-call-to-a-stopped-zone-is-never-refused.md)), and the lack of any sign of a stop for a running zone ([tenon-2](tenon-2-call-made-in-a-stop-is-unknown.md)). It also let inquiries take a client's whole allowance ([tenon-4](tenon-4-inquiries-take-the-whole-allowance.md)).
 
 At first each call had an inquiry of its own. The simulator counted ten times as many as edges make, and each would have asked a stopped zone 25 times a second. So a client's inquiries to one row now go one at a time, and one that finds nothing settles all later calls.
 
 ## What is left
 
-- A stop that outlasts the inquiry, and an exchange of over 30 s, end as *unknown*.
-- A call that is under two seconds old is still refused by a gateway thread that has had no recent answer from its zone. So is any call that comes just as a gateway gives up a connection which nobody confirms.
-- A call that was first sent during a stop, and is sent again two seconds later to a gateway that has no sign of that stop, ends *unknown* after 11.5 s. It used to be refused after 1.5 s, which a client must also report as unknown.
+- A call to a stopped zone is refused, which its client reports as *unknown*, by every gateway thread that has had no answer for its row since a second before its birth. That is the usual case after a gateway has failed. So is a call whose `Welcome` waits for a stopped zone, and one that comes just as a gateway gives up a connection which nobody confirms.
+- An overload that lasts 1.5 s into the new connection, a stop that outlasts the inquiry, and an exchange of over 30 s end as *unknown*.
+- Calls beyond the first 1,024, or beyond half of the connection's allowance of unanswered calls or bytes, are not looked for.
 
 ## Test
 
-In `crates/gateway/tests/gateway/refusals.rs`: `a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards`, `a_call_that_is_sent_again_at_once_outlasts_a_stop_if_its_zone_was_running_at_its_birth` and `a_gateway_without_room_gives_a_call_that_is_sent_again_its_first_answer_and_does_not_run_it` fail without the fix.
-The first of them used to date its call at the very moment of its connection. That case is now `a_call_that_is_sent_again_at_once_to_a_gateway_that_knows_nothing_of_its_zone_gets_its_first_answer`, which is expected to fail, as is `a_call_gets_the_outcome_of_an_exchange_that_takes_forty_seconds`.
+In `crates/gateway/tests/gateway/refusals.rs`, these show what is fixed: `a_call_that_is_sent_again_outlasts_a_stop_if_its_row_was_answered_for_at_its_birth`, `a_call_that_is_sent_again_outlasts_a_brief_overload_of_its_zone` and `a_gateway_without_room_gives_a_call_that_is_sent_again_its_first_answer_and_does_not_run_it`. The last was seen to fail without inquiries, as were earlier forms of the other two.
+These are expected to fail: `a_call_that_has_run_and_is_sent_again_while_its_zone_is_stopped_gets_its_first_answer_afterwards`, which passed only under the rule that broke C8, `a_call_that_has_run_and_is_sent_again_during_a_long_overload_gets_its_first_answer_afterwards` and `a_call_gets_the_outcome_of_an_exchange_that_takes_forty_seconds`.
 
 ## Cost
 
-Even an overloaded gateway passes on one inquiry at a time for each row to which a reconnecting client sends calls again, for up to 1,024 calls. A new call that was sent ahead of the `Welcome` and is looked for ends *unknown*, and not refused, if a later call has run meanwhile.
+For 1.5 s, even an overloaded gateway passes on one inquiry at a time for each row to which a reconnecting client sends calls again. A new call that was sent ahead of the `Welcome` and is looked for ends *unknown*, and not refused, if a later call has run meanwhile.

@@ -114,15 +114,6 @@ impl Cluster {
         self.links.get(&node).is_some_and(Link::is_silent)
     }
 
-    /// For how long, at least, too few of a shard's replicas have been heard to make a majority.
-    pub fn silence_of_majority(&self, shard: ShardId) -> Duration {
-        let replicas = &self.map.as_ref().expect("shards come from the map").placement(shard).replicas;
-        let unheard = |node| self.links.get(node).map_or(0, |link| link.silence.unheard.saturating_sub(1));
-        let mut rounds = Vec::from_iter(replicas.iter().map(|(_, node)| unheard(node)));
-        rounds.sort_unstable();
-        PING_EVERY * rounds.get(rounds.len() / 2).copied().unwrap_or(0)
-    }
-
     /// Whether a node has answered lately. From now on it is pinged.
     pub fn reach(&mut self, now: Moment, node: NodeId, effects: &mut Effects) -> bool {
         let link = self.links.entry(node).or_insert_with(|| {

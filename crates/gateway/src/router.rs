@@ -52,7 +52,7 @@ use zonedb_model::{
 use zonedb_protocol::Error;
 
 /// Longer than a failover, and short enough for C8's two seconds.
-const REFUSE_AFTER: Duration = Duration::from_millis(1500);
+pub const REFUSE_AFTER: Duration = Duration::from_millis(1500);
 /// A call's wait for its `Welcome` counts towards that while it finds no writer, but leaves it 300 ms to find one.
 const COUNTED_WAIT_MAX: Duration = Duration::from_millis(1200);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -98,7 +98,7 @@ pub struct Router {
     declined: FastMap<ClientId, Moment>,
     awaited_verdicts: FastMap<ClientId, verdicts::AwaitedVerdict>,
     /// The lines of which a call is being looked for. See `resends`.
-    lookups: FastMap<(ClientId, RowId), resends::Lookups>,
+    lookups: FastMap<resends::Line, resends::Lookups>,
     routes: Routes,
     pauses: BinaryHeap<Reverse<(Moment, u64)>>,
     next_forgetting: Moment,
@@ -238,8 +238,9 @@ struct Dispatch {
     is_called_off: bool,
     /// A writer has declined its call as early, which it also does when it has taken the call's arrival instead.
     was_early: bool,
-    /// Its call was born before its connection. See `resends`.
-    is_resent: bool,
+    /// In a line, its call was born before its connection, and may be looked for until then instead of a refusal for load.
+    /// Outside of one, it is such a look. See `resends`.
+    look_until: Option<Moment>,
     /// For an inquiry: the refusal that the call gets if it has not run.
     objection: Option<Refusal>,
     /// The last attempt, until it is declined or thought lost.
@@ -448,7 +449,7 @@ impl Router {
             is_paused: false,
             is_called_off: false,
             was_early: false,
-            is_resent: false,
+            look_until: None,
             objection: None,
             flying: None,
             is_doomed: false,
@@ -466,21 +467,22 @@ impl Router {
         client: ClientId,
         call: Call,
         claims: Option<Arc<Claims>>,
-        (objection, is_resent): (Option<Box<Error>>, bool),
+        (objection, look_until): (Option<Box<Error>>, Option<Moment>),
         route: &mut RouteHint,
     ) {
-        if is_resent && self.is_held_back(cx.now, (client, call.row)) {
+        if look_until.is_some_and(|until| cx.now < until) && self.is_held_back(cx.now, (client, call.row)) {
             return self.start_lookup(
                 cx,
                 client,
                 call,
                 objection.map_or(Refusal::Overloaded, Refusal::Invalid),
+                look_until,
             );
         }
         let serial = self.latest() + 1;
         self.begin_unless_held_back(cx, (client, call.row), *route, Ask::Call(call), claims);
         if let Some(dispatch) = self.dispatches.get_mut(serial) {
-            (dispatch.objection, dispatch.is_resent) = (objection.map(Refusal::Invalid), is_resent);
+            (dispatch.objection, dispatch.look_until) = (objection.map(Refusal::Invalid), look_until);
             *route = dispatch.route;
         }
     }
@@ -658,7 +660,7 @@ impl Router {
                 }
                 route.into_iter().for_each(|route| route.unanswered_since = None);
                 let refusal = dispatch.objection.take().unwrap_or(Refusal::Unavailable);
-                dispatch.is_resent = false;
+                dispatch.look_until.take_if(|_| dispatch.is_in_line);
                 return self.finish(cx, serial, Err(refusal));
             }
             Decline::Late(clock) => _ = cx.node_clocks.insert(node, (clock, cx.now)),
@@ -797,7 +799,9 @@ impl Router {
         let is_spared = result.as_ref().is_err_and(|why| self.is_spared(cx, &self.dispatches[serial], why));
         let dispatch = self.dispatch(serial);
         let objection = dispatch.objection.take();
-        let Dispatch { client, row, mut route, began, previous, next, was_early, is_in_line, .. } = *dispatch;
+        let Dispatch {
+            client, row, mut route, began, previous, next, was_early, is_in_line, look_until, ..
+        } = *dispatch;
         // Only this part of the dispatch is worth moving.
         let (ask, undeclined) = (std::mem::replace(&mut dispatch.ask, Ask::Locate(row)), dispatch.open.len());
         self.dispatches.remove(serial);
@@ -843,14 +847,15 @@ impl Router {
         };
         match (ask, result) {
             (Ask::Call(call), Err(refusal)) if is_spared => {
-                self.start_lookup(cx, client, call, objection.unwrap_or(refusal));
+                let until = look_until.filter(|_| !matches!(refusal, Refusal::Unavailable));
+                self.start_lookup(cx, client, call, objection.unwrap_or(refusal), until);
             }
             (ask, result) => {
                 self.finished.push_back(Finished { client, ask, began, result, sent, undeclined })
             }
         }
         if let Some((number, has_not_run)) = looked_for {
-            self.continue_lookups(cx, (client, row), number, has_not_run);
+            self.continue_lookups(cx, (client, row, look_until), number, has_not_run);
         }
         next.into_iter().for_each(|next| self.resume(cx, next, self.dispatches[next].burst));
     }
@@ -884,16 +889,18 @@ impl Router {
             })
         };
 
-        let late = self
-            .dispatches
-            .iter()
-            .filter(|(_, dispatch)| self.is_stuck(now, dispatch) || is_lost(cx, dispatch));
+        let late = self.dispatches.iter().filter(|(_, dispatch)| {
+            self.is_stuck(now, dispatch) || is_lost(cx, dispatch) || dispatch.is_late_look(now)
+        });
         let mut late: Vec<u64> = late.map(|(serial, _)| serial).collect();
         late.sort_unstable();
         // From the back, so that ending one dispatch does not send the next, which is just as late.
         for &serial in late.iter().rev() {
             let dispatch = self.dispatch(serial);
-            if dispatch.open.is_empty() {
+            if dispatch.is_late_look(now) {
+                let refusal = dispatch.objection.take().unwrap_or(Refusal::Overloaded);
+                self.finish(cx, serial, Err(refusal));
+            } else if dispatch.open.is_empty() {
                 self.finish(cx, serial, Err(Refusal::Unavailable));
             } else if now - dispatch.began > dispatch.awaited_at().map_or(GIVE_UP_AFTER, |_| AWAIT_FOR) {
                 rare!("gateway: a dispatch ends unknown");

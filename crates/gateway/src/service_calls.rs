@@ -123,7 +123,7 @@ impl ServiceCalls {
             client,
             call,
             Some(claims.into()),
-            (objection, false),
+            (objection, None),
             &mut Default::default(),
         );
         Ok(())

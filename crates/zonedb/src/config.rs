@@ -199,6 +199,15 @@ fn a_key_gives_way_to_a_flag_that_conflicts_with_it() {
     assert_eq!(has(&format!("{at}\nbefore-publish = 2"), "--from a", "at"), None);
 }
 
+/// The bug tenon-3 is open for the operator's verbs.
+#[test]
+#[should_panic(expected = "MissingRequiredArgument")]
+fn a_flag_finds_the_one_that_it_requires_in_the_file() {
+    let command = <crate::Cli as clap::CommandFactory>::command();
+    let command = with_defaults(command, &"from = 'a'".parse().unwrap(), Some(&["restore".into()])).unwrap();
+    command.try_get_matches_from(["zonedb", "restore", "--at", "2027-01-05T09:30:00Z"]).unwrap();
+}
+
 #[test]
 fn each_table_of_a_provider_is_one_value() {
     let count = |text: &str| {

@@ -21,8 +21,11 @@ const WAITING_ANSWERS_MAX: usize = 64;
 
 pub struct Calls {
     last_number: u64,
-    /// How many more of its calls may count as sent before. Those come ahead of all new ones.
+    /// How many more of its calls may count as sent before. Those come ahead of all new ones. They can stay unanswered
+    /// for long, so they get only half of the connection's allowances.
     resends_left: usize,
+    /// Until then, a refusal of such a call for load waits for a look at its row's record.
+    pub look_until: Moment,
     /// The route of its latest call, which is most likely that of the next.
     last_route: RouteHint,
     unanswered: usize,
@@ -39,7 +42,8 @@ impl Calls {
         let allowance = Allowance::new(limits.calls_a_second, limits.unanswered_calls);
         Self {
             last_number: 0,
-            resends_left: limits.unanswered_calls.min(CALL_WINDOW as usize),
+            resends_left: (limits.unanswered_calls / 2).min(CALL_WINDOW as usize),
+            look_until: Moment(0),
             last_route: RouteHint::default(),
             unanswered: 0,
             unanswered_bytes: 0,
@@ -94,7 +98,10 @@ impl Connection {
         self.calls.last_number = call.number;
         cx.metrics.calls += 1;
         services.feeds.work.add_bytes(call.args.view().bytes().len());
-        let is_resent = self.calls.resends_left > 0 && is_from_earlier_connection(self, &call);
+        let is_resent = self.calls.resends_left > 0
+            && is_from_earlier_connection(self, &call)
+            && self.calls.unanswered_bytes + call.args.view().bytes().len()
+                <= cx.config.limits_of(self.player.is_guest).unanswered_bytes / 2;
         self.calls.resends_left = if is_resent { self.calls.resends_left - 1 } else { 0 };
         let refusal = refusal.or_else(|| refuse_stand_in(&call.name));
         let admitted = match refusal.map_or_else(|| self.admit(cx, services, &call), Err) {
@@ -108,9 +115,14 @@ impl Connection {
                 Err(error)
             }
             Err(error @ Error { code: ErrorCode::Limit | ErrorCode::Overloaded, .. })
-                if is_resent && awaits_first_answer(self, cx, &services.router, &call, cx.now) =>
+                if is_resent && cx.now < self.calls.look_until =>
             {
-                self.look_up(cx, services, call, Refusal::Invalid(error.into()));
+                let Some(row) = into_inquiry(cx, self.player.key, &mut call) else {
+                    self.answer(cx, call.number, Answer::Refused(error));
+                    return Ok(());
+                };
+                let (call, until) = (self.take_up(cx, row, call, true), Some(self.calls.look_until));
+                services.router.start_lookup(cx, self.client, call, Refusal::Invalid(error.into()), until);
                 return Ok(());
             }
             Err(error) => inquire(cx, self.player.key, &mut call, error),
@@ -129,7 +141,7 @@ impl Connection {
             self.client,
             call,
             claims,
-            (objection, is_resent),
+            (objection, is_resent.then_some(self.calls.look_until)),
             &mut self.calls.last_route,
         );
         Ok(())
@@ -142,7 +154,7 @@ impl Connection {
             return self.answer(cx, call.number, Answer::Unknown);
         };
         let call = self.take_up(cx, row, call, true);
-        services.router.start_lookup(cx, self.client, call, refusal);
+        services.router.start_lookup(cx, self.client, call, refusal, None);
     }
 
     /// Counts a call as unanswered, and prepares it for its shard.
@@ -322,19 +334,6 @@ fn is_from_earlier_connection(connection: &Connection, call: &Call) -> bool {
     call.born < connection.clock.began_at && !zonedb_edge::is_first(connection.number)
 }
 
-/// Whether a call that `came` then may have run, and must not be refused without a look at its row's record.
-pub(super) fn awaits_first_answer(
-    connection: &Connection,
-    cx: &Context,
-    router: &Router,
-    call: &Call,
-    came: Moment,
-) -> bool {
-    is_from_earlier_connection(connection, call)
-        && row_in_any_game(cx, connection.player.key, call)
-            .is_some_and(|row| router.outlasts_stop(cx, row, call.born, came))
-}
-
 /// Checks that the gateway has room for a call, and that the game takes it from this caller at the time `wall`.
 /// Returns the row that it is addressed to.
 pub fn check_call(
@@ -379,14 +378,10 @@ pub fn inquire(
 
 /// Drops the arguments that an inquiry does not need, and returns the call's row, if any version of the game gives it one.
 fn into_inquiry(cx: &Context, caller: Key, call: &mut Call) -> Option<RowId> {
-    let row = row_in_any_game(cx, caller, call)?;
+    let name = &*call.name;
+    let row = cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)?;
     call.args = Cells::default();
     Some(row)
-}
-
-fn row_in_any_game(cx: &Context, caller: Key, call: &Call) -> Option<RowId> {
-    let name = &*call.name;
-    cx.schema.calls_ever().find(|declared| declared.name == name)?.row(caller, &call.args)
 }
 
 /// `None` if the call has asked, and the router has gone on to wait for the outcome of its exchange.

@@ -7,9 +7,9 @@
 //! Every gateway holds the `Welcome` back in a game whose `onAdmit` hook can refuse the connection, and for a moment if
 //! a node has warned that it is about to see this very player off.
 
-use super::calls::awaits_first_answer;
 use super::{Connection, Farewell};
 use crate::context::{Context, Services};
+use crate::router::REFUSE_AFTER;
 use std::time::Duration;
 use zonedb_format::map::{GATEWAY_HOLD, WELCOME_WAIT_MAX};
 use zonedb_format::request::{Ask, Outcome};
@@ -88,6 +88,7 @@ impl Connection {
         waited: Duration,
     ) -> Result<(), Farewell> {
         services.feeds.work.add(Step::Opening, 1);
+        self.calls.look_until = cx.now + REFUSE_AFTER.saturating_sub(waited);
         let greeting =
             Greeting { credential, token, early: Vec::new(), early_bytes: EarlyBytes::default(), waited };
         if self.access.is_admitted() && !self.needs_confirmation(cx) {
@@ -127,12 +128,6 @@ impl Connection {
                 false => "this gateway cannot reach this player's zone, where the game's `onAdmit` must run",
             };
             let error = Error::new(ErrorCode::Unavailable, why);
-            if let Some(mut greeting) = self.greeting.take() {
-                greeting.early.retain(|message| {
-                    !matches!(message, ClientMessage::Call(call) if awaits_first_answer(self, cx, &services.router, call, self.clock.since))
-                });
-                self.greeting = Some(greeting);
-            }
             self.refuse_early_calls(cx, &error);
             return Err(Farewell::HandOver(Err(error.into())));
         }

@@ -64,7 +64,7 @@ pub struct Args {
     guest_url: Vec<String>,
     /// Say that --guest-url has every URL at which guests have played. A player whose guest was handed out anywhere else, as by
     /// a stranger's server, then begins again as a new guest [default: that player is refused].
-    #[arg(long, env = "ZONEDB_GUEST_URL_IS_COMPLETE", requires = "guest_url")]
+    #[arg(long, env = "ZONEDB_GUEST_URL_IS_COMPLETE")]
     guest_url_is_complete: bool,
     /// Signs guests' credentials and resume tokens. Set it to the old --secret before you change that [default: --secret].
     #[arg(long, env = "ZONEDB_SIGNING_SECRET", hide_env_values = true, value_name = "SECRET")]
@@ -384,6 +384,11 @@ impl SignIn {
 
     /// Makes the first worker's.
     pub fn new(args: Args, file: &Secrets, cluster_secrets: Vec<String>) -> Result<Self> {
+        // The parser cannot check this, since it does not count a config file's keys as given.
+        ensure!(
+            !args.guest_url_is_complete || !args.guest_url.is_empty(),
+            "--guest-url-is-complete needs at least one --guest-url"
+        );
         let (verifier, keys) = (Verifier::new(&args)?, args.keys(file, cluster_secrets)?);
         let takes_guests = args.takes_guests(&keys);
         if !takes_guests && args.guests.is_none() {
@@ -717,6 +722,18 @@ mod tests {
         assert_eq!(admit(&mut last, &again.credential.unwrap()).caller, guest.caller);
         assert_eq!(later.seal_keys(), last.seal_keys());
         assert!(start("signing-secret = ['new', 'old']\nleaked-signing-secret = 'old'").is_err());
+    }
+
+    /// The bug tenon-3. A config file's keys become their flags' defaults.
+    #[test]
+    fn a_list_of_urls_that_is_said_to_be_complete_may_come_from_the_config_file() {
+        use clap::{CommandFactory, FromArgMatches};
+        for urls in [&["ws://a"][..], &[]] {
+            let command = Flags::command().mut_arg("guest_url", |flag| flag.default_values(urls));
+            let given = command.try_get_matches_from(["", "--guest-url-is-complete"]).unwrap();
+            let args = Flags::from_arg_matches(&given).unwrap().args;
+            assert_eq!(SignIn::new(args, &Secrets::default(), vec!["key".into()]).is_err(), urls.is_empty());
+        }
     }
 
     /// The bug logins-2.
