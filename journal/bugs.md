@@ -138,6 +138,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [wren-1](bugs/wren-1-shared-row-forbids-a-newcomer.md) | During the upgrade, a shared table's row got a newcomer forbidden | fixed |
 | [tally-3](bugs/tally-3-upgrade-forbids-rightful-players.md) | During the upgrade, new gateways forbade rightful players | fixed |
 | [tally-2](bugs/tally-2-cursor-of-64-bytes-crosses-releases.md) | A cursor of 64 bytes resumed on the other release with a wrong result | fixed |
 | [wires-5](bugs/wires-5-dev-shares-before-it-publishes.md) | `zonedb dev` migrated shared rows that were already new | fixed |

@@ -47,7 +47,8 @@ pub struct Schema {
 impl Schema {
     /// The tables in which the game looks for a row of the caller's key, with repeats.
     pub fn players_tables(&self) -> impl Iterator<Item = TableId> {
-        self.calls.iter().filter(|call| call.key.is_none()).map(|call| call.table).chain(self.presence)
+        let addressed = self.calls.iter().filter(|call| call.key.is_none()).map(|call| call.table);
+        addressed.filter(|table| !self.is_shared(*table)).chain(self.presence)
     }
 
     pub fn table(&self, id: TableId) -> Option<&Table> {

@@ -190,11 +190,14 @@ fn an_account_has_the_key_that_it_claimed_before_its_issuer_had_a_name() {
     }
 }
 
-/// The bug tally-3. The home refuses every unclaimed key, as release 0.5 does for one that a tree has.
+/// The bugs tally-3 and wren-1. The home refuses every unclaimed key, as release 0.5 does for one that a tree has. A ware
+/// has the key too.
 #[test]
 fn a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule() {
-    let game = r#"import { call, t, table } from "zonedb";
+    let game = r#"import { call, shared, t, table } from "zonedb";
         export const player = table({ id: t.key(), at: t.position() });
+        export const ware = shared({ id: t.key() });
+        export const reprice = call(ware, { id: t.key() }, () => 1).addressedTo("id").requires("designer");
         export const join = call(player, {}, () => 1);"#;
     let schema = zonedb_script::compile(&zonedb_script::Sources::single(game), None).unwrap().schema;
     let [old, new] = [ClusterVersion::THIRD, ClusterVersion::FOURTH];
@@ -210,7 +213,7 @@ fn a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule() {
         rig.connect(7, None);
         let told = rig.pass(LONG_ENOUGH, |ask| {
             let value = match *ask {
-                Ask::Locate(_) => Value::Bool(has_row),
+                Ask::Locate(row) => Value::Bool(has_row || schema.is_shared(row.table())),
                 Ask::Registry(RegistryRequest { key: SOLE_ISSUER, .. }) if has_sole_issuer => {
                     Value::Bytes([0; 16].into())
                 }
