@@ -3,7 +3,7 @@
 use crate::logs::{World, at, text, token_after};
 use crate::resuming::*;
 use std::time::Duration;
-use zonedb_model::Frontier;
+use zonedb_model::{Frontier, Key, Value};
 use zonedb_protocol::{ClientMessage, FRONTIER_TAG_BYTES, Reset, SubscriptionId, Token};
 
 const OLD: [u8; 16] = [0; 16];
@@ -39,6 +39,32 @@ fn an_idle_client_gets_a_token_of_the_new_secret_before_the_old_one_is_dropped()
     world.rig.gateway.set_seal_keys(&[NEW, OLD]);
     world.pass(5);
     let token = world.token();
+    assert!(goes_on(&mut world, token, &[NEW]));
+}
+
+/// Bug wren-2. No frame follows the failure, which has changed what the next seal must hold.
+#[test]
+fn an_idle_client_whose_last_subscription_has_failed_gets_a_token_of_the_new_secret() {
+    let game = format!(
+        "{GAME} export const roll = table({{ id: t.key(), at: t.position(), all: t.list(t.key()) }});
+        export const many = query({{}}, (q) => q.from(sign).keys(q.row(roll, 1).all));"
+    );
+    let mut world = World::new(&game, |_| {});
+    world.insert(WEST, world.row("player", 1, &[("at", at(middle(WEST)))]));
+    let (home, keys) = (World::grid().home(Key(1)), Value::List((1..=1100).map(Value::Int).collect()));
+    world.insert(home, world.row("roll", 1, &[("at", at(middle(home))), ("all", keys)]));
+    world.subscribe("around", []);
+    world.pass(3);
+    let (subscriptions, seals) = (world.token().subscriptions, |world: &World| {
+        world.frames().filter(|frame| frame.seal.len() > FRONTIER_TAG_BYTES).count()
+    });
+    world.subscribe("many", []);
+    world.pass(3);
+    let before = seals(&world);
+    world.rig.gateway.set_seal_keys(&[NEW, OLD]);
+    world.pass(5);
+    assert_eq!(seals(&world), before + 1);
+    let token = Token { subscriptions, ..world.token() };
     assert!(goes_on(&mut world, token, &[NEW]));
 }
 

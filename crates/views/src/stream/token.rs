@@ -306,7 +306,9 @@ pub(super) struct LastSeal {
     pub(super) horizons: Horizons,
     /// The sealed frontier's latest transaction was exactly `SEAL_LASTS` before the later one.
     pub(super) is_dated: bool,
-    /// The id of the keys that made it, unless the token state has changed since.
+    /// The id of the keys that made it, once there is one.
+    issued_with: Option<u32>,
+    /// The same, unless the token state has changed since.
     pub(super) sealed_with: Option<u32>,
     /// A part of that state, if the stream has been parked since. It is unset with `sealed_with`.
     pub(super) query_state: Option<QueryState>,
@@ -337,7 +339,7 @@ impl LiveQueries {
 
 /// Has a stream owe a frame if its client's token is sealed with other keys, which the gateways may soon no longer have.
 pub fn renew_seal(stream: &mut Stream, keys: &TokenKeys) {
-    stream.owes_frame |= stream.last_seal.sealed_with.is_some_and(|id| id != keys.id);
+    stream.owes_frame |= stream.last_seal.issued_with.is_some_and(|id| id != keys.id);
 }
 
 /// The id that a stream's seal had at the last look, if its client had results.
@@ -347,8 +349,8 @@ pub struct SealWatch(Option<u64>);
 impl SealWatch {
     /// If the stream still has that seal, it will make a frame with a new one, even if nothing has changed.
     pub fn renew_if_unchanged(&mut self, stream: &mut Stream) {
-        let LastSeal { id, sealed_with, .. } = stream.last_seal;
-        let present = (sealed_with.is_some() && !stream.frontier.is_empty()).then_some(id);
+        let LastSeal { id, issued_with, .. } = stream.last_seal;
+        let present = (issued_with.is_some() && !stream.frontier.is_empty()).then_some(id);
         if std::mem::replace(&mut self.0, present) == present && present.is_some() {
             rare!("gateway: a quiet stream's seal is renewed");
             stream.last_seal.outdate();
@@ -400,6 +402,7 @@ impl Stream {
         };
         let (id, seal) = state.seal(&self.live.encode(&self.maybe_forgotten, sealer.keys), sealer);
         (self.last_seal.id, self.last_seal.sealed_with) = (id, Some(sealer.keys.id));
+        self.last_seal.issued_with = self.last_seal.sealed_with;
         seal.into()
     }
 
