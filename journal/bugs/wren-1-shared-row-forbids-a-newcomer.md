@@ -17,4 +17,4 @@ The list of the players' tables included shared tables that have calls. A home n
 
 ## Test
 
-`a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule` in `crates/gateway/tests/gateway/key_claims.rs` now has such a ware.
+`a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule` in `crates/gateway/tests/gateway/key_claims.rs` now has such a ware. It fails without the fix.

@@ -17,4 +17,4 @@ The keys of the client's seal have a field of their own, which both renewals rea
 
 ## Test
 
-`an_idle_client_whose_last_subscription_has_failed_gets_a_token_of_the_new_secret` in `crates/gateway/tests/gateway/seals.rs`.
+`an_idle_client_whose_last_subscription_has_failed_gets_a_token_of_the_new_secret` in `crates/gateway/tests/gateway/seals.rs`. It fails without the fix.

@@ -197,7 +197,7 @@ fn a_refusal_that_may_be_of_release_0_5_is_checked_by_the_present_rule() {
     let game = r#"import { call, shared, t, table } from "zonedb";
         export const player = table({ id: t.key(), at: t.position() });
         export const ware = shared({ id: t.key() });
-        export const reprice = call(ware, { id: t.key() }, () => 1).addressedTo("id").requires("designer");
+        export const reprice = call(ware, { id: t.key() }, () => 1).requires("designer");
         export const join = call(player, {}, () => 1);"#;
     let schema = zonedb_script::compile(&zonedb_script::Sources::single(game), None).unwrap().schema;
     let [old, new] = [ClusterVersion::THIRD, ClusterVersion::FOURTH];
