@@ -634,6 +634,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [x-recovery-at-full-size](bugs/x-recovery-at-full-size.md) | A world of 400,000 players needs 55 s to recover, and its rolling restart is not shown to be clean | open |
 | [wren-2](bugs/wren-2-failed-subscription-stops-a-seals-renewal.md) | A failed subscription stopped the renewal of an idle client's seal | fixed |
 | [flint-1](bugs/flint-1-rotation-resets-an-idle-client.md) | A rotation of the signing secret reset an idle client | fixed |
 | [tally-1](bugs/tally-1-node-asks-itself.md) | A node asked itself for the shared tables | fixed |

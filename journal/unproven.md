@@ -48,7 +48,7 @@ These were measured on earlier code, and not since.
 
 ## The fixes of release 0.6
 
-- The fixes of overload have had no independent tester, and a third of `login_wave.toml` [may have become slower](room-for-logins.md) with them. What the fixes cost ordinary frames and calls has not been measured.
+- The first fixes of overload have had no independent tester, and a third of `login_wave.toml` [may have become slower](room-for-logins.md) with them. What the fixes cost ordinary frames and calls has not been measured.
 - A gateway that stops in order stays on the map for 10 s. Without `guest-url`, a relay at its URL once got a guest in during that time.
 - In runs of the record check with both releases, one reported D5 and one P3. Neither was traced or repeated.
 - The test `it_finds_an_edge_that_forgets_floors_in_a_move` first finds its bug in seed 964 of the 2,000 that it may try. So it takes minutes, and a change of the simulator's schedules could make it miss the bug.
@@ -57,5 +57,16 @@ These were measured on earlier code, and not since.
 
 - On separate machines, the present code tells [a hundred times as many streams of stalls](speed-on-machines.md) as release 0.5 did on the same hosts. No promise broke, and the cause is not traced.
 - Twin clients on two gateways differed in one to three changes in each of three runs, with equal results. Their tester, a model, took those for rows in transit, and did not trace them.
-- No tester has tried large owners that cross within groups, cuts of history or a new signing secret under resting streams, gateways of several threads, or saturated edges.
-- The [mended restores](bugs/cairn-1-mend-keeps-the-stale-copy.md), [the second rule for hidden columns](bugs/wicket-2-row-gives-a-hidden-column-away.md) and [the weights of late crowds](bugs/x-crowd-cliff.md) have had no tester.
+- No tester has tried saturated edges, or the hub's beat under heavy load.
+- [The weights of late crowds](bugs/x-crowd-cliff.md) have had no tester.
+
+## Leads
+
+These come from reading, and nobody has shown them.
+
+- A row that crosses a border in every run may never pay a tick's debt.
+- A few connections may jump a thread's queue of far snapshots, since it counts requests and not connections.
+- A renewed credential may never reach the file of unasked guests.
+- The logical clock's lead may skew `zonedb_gateway_feed_lag_seconds` for good.
+- A stop between a demoted voter's nomination and its promotion may make the status advise `--for-good` where the plain command is enough.
+- No query of the audit compares a hidden column with `q.row()` any longer, though stored games may. Neither the simulator nor the checker judges the events of a dropped result.

@@ -25,7 +25,7 @@ A thread with sixteen such zones in its queue counts as loading, so the director
 
 **What lost:** handing a client over as soon as it needs a further mirror. It saved about 30 of 1,200 snapshots.
 
-One machine did not show the long tail: with 4,900 players and three teleports a second for each thread, the old code's queues were gone within 15 s.
+One machine did not show the long tail: with 4,900 players and three teleports a second for each thread, the old code's queues were gone within 15 s. With 400,000 players and the fix, [the queues were gone 45 s after the start](../recovery-at-scale.md#with-400000-players), and the last stall after 55 s.
 In a second run of 400,000 players, with all of the above, the queues were gone 45 s after the start. 1,754 streams were stalled then, and none 10 s later.
 
 That run showed what the order lacked. The festival's viewers, who are all over the world, waited for over 30 s for its zone behind single teleports and resumes, and most of all after a rack's return.
