@@ -51,7 +51,7 @@ These were measured on earlier code, and not since.
 - The first fixes of overload have had no independent tester, and a third of `login_wave.toml` [may have become slower](room-for-logins.md) with them. What the fixes cost ordinary frames and calls has not been measured.
 - A gateway that stops in order stays on the map for 10 s. Without `guest-url`, a relay at its URL once got a guest in during that time.
 - In runs of the record check with both releases, one reported D5 and one P3. Neither was traced or repeated.
-- The test `it_finds_an_edge_that_forgets_floors_in_a_move` first finds its bug in seed 964 of the 2,000 that it may try. So it takes minutes, and a change of the simulator's schedules could make it miss the bug.
+- The test `it_finds_an_edge_that_forgets_floors_in_a_move` finds its bug only in seeds 865 and 1456 of the 2,000 that it may try. So it takes minutes, and a change of the simulator's schedules could make it miss the bug.
 
 ## After the work on speed
 

@@ -296,6 +296,18 @@ fn a_call_that_has_run_and_is_sent_again_during_a_long_overload_gets_its_first_a
     );
 }
 
+/// The bug calls-430 is open: nor does a writer that cannot run the call yet.
+#[test]
+#[should_panic(expected = "the first answer was not given")]
+fn a_call_that_has_run_and_is_sent_again_while_its_writer_must_wait_gets_its_first_answer_afterwards() {
+    let mut rig = resending(with_join(), 2, Duration::from_secs(3));
+    rig.pass(Duration::from_secs(8), |_| Err(Decline::Early));
+    assert!(
+        has_commit(&rig.pass(Duration::from_secs(1), |_| Ok(first_answer()))),
+        "the first answer was not given"
+    );
+}
+
 #[test]
 fn a_call_that_is_sent_again_outlasts_a_stop_if_its_row_was_answered_for_at_its_birth() {
     for age in [50, 3000] {
