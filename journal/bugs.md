@@ -7,6 +7,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 
 | Bug | Subject | Status |
 |---|---|---|
+| [lark-2](bugs/lark-2-walker-loses-a-redefined-results-events.md) | A player who changes zone just before a publish can miss a redefined result's events | open |
 | [crew-2](bugs/crew-2-letters-cleared-though-unwritten.md) | `dead-letters --clear` deleted letters that it could not write | fixed |
 | [storage-1](bugs/storage-1-power-cut-tears-a-copy.md) | A power cut during a purge destroyed a shard's log | fixed |
 | [storage-2](bugs/storage-2-failed-stat-empties-the-log.md) | One failed `stat` made a node empty its own log | fixed |
@@ -635,6 +636,7 @@ Ids that share a row are one bug that was found twice. [earlier-bugs.md](earlier
 | Bug | Subject | Status |
 |---|---|---|
 | [x-recovery-at-full-size](bugs/x-recovery-at-full-size.md) | A world of 400,000 players needs 55 s to recover, and its rolling restart is not shown to be clean | open |
+| [lark-1](bugs/lark-1-place-is-lost-at-a-younger-edge.md) | A place in the queue of logins is lost at an edge that started after its client came | open |
 | [wren-2](bugs/wren-2-failed-subscription-stops-a-seals-renewal.md) | A failed subscription stopped the renewal of an idle client's seal | fixed |
 | [flint-1](bugs/flint-1-rotation-resets-an-idle-client.md) | A rotation of the signing secret reset an idle client | fixed |
 | [tally-1](bugs/tally-1-node-asks-itself.md) | A node asked itself for the shared tables | fixed |

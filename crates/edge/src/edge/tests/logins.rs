@@ -237,6 +237,26 @@ fn a_place_is_kept_for_as_long_as_nobody_behind_it_is_let_in() {
     assert_eq!(places, [1, 2].map(|place| Some(ServerMessage::Queued { place })));
 }
 
+/// The bug lark-1 is open. The second edge hears its first grant seconds after the client came.
+#[test]
+#[should_panic(expected = "it has lost its place")]
+fn a_place_is_kept_for_minutes_at_an_edge_that_is_younger_than_it() {
+    let mut first = World::full(1);
+    first.crowd(0..1);
+    first.run(2 * SECOND);
+    let mut world = World { came: first.came, ..World::new(1) };
+    world.run(5 * SECOND);
+    world.grant(&[Some(0)], 0);
+    world.crowd(1..2);
+    for _ in 0..70 {
+        world.run(SECOND);
+        world.edge.on_client(world.now, ConnectionId(1), ClientMessage::Ping);
+    }
+    world.crowd(0..1);
+    world.run(2 * SECOND);
+    assert_eq!(world.last_told(0), Some(&ServerMessage::Queued { place: 1 }), "it has lost its place");
+}
+
 #[test]
 fn a_client_that_comes_back_long_after_its_turn_goes_to_the_back() {
     for (away, place) in [(25, 1), (65, 11)] {
