@@ -92,7 +92,7 @@ Later runs supersede earlier ones. [reports](reports) has raw reports and charts
 |---|---|---|
 | One machine | [The runs of release 0.5](runs-of-release-0.5.md) | [One machine after the work on scale](runs-after-the-scale-work.md), [the main workload with groups](world-with-groups.md), [what all the fixes since release 0.3 cost](cost-of-all-the-fixes.md), [what the third set of fixes cost](cost-of-the-third-fixes.md), [what the second set of fixes cost](cost-of-the-second-fixes.md), [what exact cuts cost](cost-of-exact-cuts.md), [the final runs of release 0.3](final-runs.md), [figures of earlier commits](earlier-figures.md), [whole runs at capacity](capacity-runs.md), [what a release of fixes cost](cost-of-the-fixes.md), [why edges made gateways slower](gateway-regression.md), [edges' first benchmarks](edge-measurements.md), [ten minutes](ten-minutes.md), [the baseline](baseline.md) |
 | Many machines | [The faster gateways and edges, and the table of phases](speed-on-machines.md), [the same builds on one machine](runs-after-the-speed-work.md) | [Where the time went in release 0.5](where-the-time-goes.md), [Why 400,000 players overloaded their gateways](whole-world-limits.md), [weights, budgets and groups](budgets-on-machines.md), [the new placement](placement-on-machines.md), [the whole world over TLS](whole-world.md), [a call's stages and what grows](stages-and-growth.md), [the first runs with edges](scale-with-edges.md), [the largest runs](largest-runs.md), [every run before edges](scale-runs.md), [the climb to 400,000](scale.md) |
-| Faults on many machines | [Recovery on separate machines](recovery-at-scale.md) | [Real power cuts](real-power-cuts.md), [faults on separate machines](faults-on-machines.md) |
+| Faults on many machines | [Recovery on separate machines](recovery-at-scale.md), and [runs after the later fixes](runs-after-the-later-fixes.md) | [Real power cuts](real-power-cuts.md), [faults on separate machines](faults-on-machines.md) |
 
 ## Bugs
 
